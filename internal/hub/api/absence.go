@@ -94,20 +94,14 @@ func (s *server) lastScore(r *ranking.Ranking) (score uint64, full bool) {
 // suddenLoss explains an event that left the ranking although ageing alone would
 // have kept it there, for as long as the explanation holds.
 func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
-	last, err := s.Ledger.LastRanking(id)
+	last, err := s.lastSynopsisOf(id)
 	if err != nil || last.Epoch >= latest.Epoch {
 		return nil
 	}
-	e, age := eventIn(last, id), uint64(latest.Epoch-last.Epoch)
-	left := e.Score
+	e, age := last.find(id), uint64(latest.Epoch-last.Epoch)
+	left := e.score
 	if s.Ledger.FirstRules().Settings.Window > 0 {
-		left -= min(left, age*e.Reporters*s.weight(e.Kind, last.Epoch))
-	}
-	var retired []string
-	for _, p := range last.Producers {
-		if s.leftAfter(p.ID, last) {
-			retired = append(retired, p.ID)
-		}
+		left -= min(left, age*e.reporters*s.weight(s.labels.nameOf(int(e.kind)), last.Epoch))
 	}
 	if bar, _ := s.lastScore(latest); left <= bar {
 		return nil
@@ -117,17 +111,24 @@ func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
 			return byRuling(sendersMuted, r)
 		}
 	}
-	if len(retired) > 0 {
+	if retired := s.retiredAfter(last); len(retired) > 0 {
 		return &absence{Reason: cloudletRetired, Cloudlets: retired}
 	}
 	return &absence{Reason: withdrawn}
 }
 
-// leftAfter reports whether a cloudlet is retired, and last is the last ranking that counts it.
-func (s *server) leftAfter(id string, last *ranking.Ranking) bool {
-	if member, _ := s.Ledger.Member(id); member.Retired == nil {
-		return false
+// retiredAfter returns the retired cloudlets that no ranking after last counts.
+func (s *server) retiredAfter(last *synopsis) (retired []string) {
+	var stayed map[string]uint64
+	if next, err := s.newestSynopsisOf(last.Epoch + 1); err == nil {
+		stayed = s.cutsOf(next)
 	}
-	next, err := s.rankingOf(last.Epoch + 1)
-	return err != nil || !slices.ContainsFunc(next.Producers, func(p ranking.Producer) bool { return p.ID == id })
+	for id := range s.cutsOf(last) {
+		_, stays := stayed[id]
+		if member, _ := s.Ledger.Member(id); member.Retired != nil && !stays {
+			retired = append(retired, id)
+		}
+	}
+	slices.Sort(retired)
+	return retired
 }

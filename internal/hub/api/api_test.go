@@ -121,7 +121,7 @@ func TestBadRequestsAreExplained(t *testing.T) {
 		{"GET /v1/rankings/newest", 400, "latest"},
 		{"GET /v1/rankings/latest.xls", 404, ".csv"},
 		{"GET /v1/changes?after=-1", 400, "whole number"},
-		{"GET /v1/changes?since=3", 400, `no parameter "since"; it takes after`},
+		{"GET /v1/changes?before=3", 400, `no parameter "before"; it takes after`},
 		{"GET /v1/changes?after=1&after=2", 400, "once"},
 		{"GET /v1/changes?after=1;x", 400, "cannot be read"},
 		{"GET /v1/status?verbose", 400, "takes none"},

@@ -1,17 +1,20 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 )
 
 const (
-	// keptRankings covers the history on an event's page.
-	keptRankings  = 64
+	keptRankings  = 16
+	keptExcerpts  = 256
 	keptPages     = 256
 	keptCallPages = 256
 	keptEditions  = 4096
@@ -23,8 +26,14 @@ const (
 // caches hold what many readers ask for. Each entry is checked against its
 // source at every use, so none is ever behind.
 type caches struct {
-	rankings                 *lru.Cache[int64, *ranking.Ranking]
-	placings                 *lru.Cache[revisionKey, []placing]
+	rankings *lru.Cache[revisionKey, *ranking.Ranking]
+	excerpts *lru.Cache[excerptKey, *ranking.Ranking]
+	synopses *lru.Cache[revisionKey, *synopsis]
+	// labels and cloudletIDs number the names in synopses.
+	labels, cloudletIDs      numbering
+	idle                     idleSites
+	late                     atomic.Pointer[keptLate]
+	standings                atomic.Pointer[keptStandings]
 	maps                     *lru.Cache[mapKey, func() (*body, error)]
 	callPages, longCallPages *lru.Cache[readerKey, *keptCalls]
 	// editions has the hashes of the rows of some pages of calls.
@@ -38,8 +47,9 @@ type caches struct {
 
 func newCaches() *caches {
 	return &caches{
-		rankings:      newLRU[int64, *ranking.Ranking](keptRankings),
-		placings:      newLRU[revisionKey, []placing](longestShift),
+		rankings:      newLRU[revisionKey, *ranking.Ranking](keptRankings),
+		excerpts:      newLRU[excerptKey, *ranking.Ranking](keptExcerpts),
+		synopses:      newLRU[revisionKey, *synopsis](longestShift),
 		maps:          newLRU[mapKey, func() (*body, error)](2),
 		callPages:     newLRU[readerKey, *keptCalls](keptCallPages),
 		longCallPages: newLRU[readerKey, *keptCalls](keptCallPages * usualCalls / mostCalls),
@@ -56,14 +66,63 @@ func newLRU[K comparable, V any](size int) *lru.Cache[K, V] {
 
 // rankingOf returns the newest revision of an epoch, or ledger.ErrNotFound.
 func (s *server) rankingOf(epoch int64) (*ranking.Ranking, error) {
-	if kept, ok := s.rankings.Get(epoch); ok && kept.Revision == slices.Max(s.Ledger.Revisions(epoch)) {
+	if revision := s.newestRevisionOf(epoch); revision > 0 {
+		return s.revisionOf(epoch, revision)
+	}
+	return s.Ledger.Ranking(epoch)
+}
+
+// newestRevisionOf returns 0 for an epoch that has no ranking.
+func (s *server) newestRevisionOf(epoch int64) int {
+	return slices.Max(append(s.Ledger.Revisions(epoch), 0))
+}
+
+func (s *server) revisionOf(epoch int64, revision int) (*ranking.Ranking, error) {
+	key := revisionKey{epoch, revision}
+	if latest := s.Ledger.Latest(); latest != nil && key == (revisionKey{latest.Epoch, latest.Revision}) {
+		return latest, nil
+	} else if kept, ok := s.rankings.Get(key); ok {
 		return kept, nil
 	}
-	found, err := s.Ledger.Ranking(epoch)
+	found, err := s.Ledger.Revision(epoch, revision)
 	if err == nil {
-		s.rankings.Add(epoch, found)
+		s.rankings.Add(key, found)
 	}
 	return found, err
+}
+
+type excerptKey struct {
+	revisionKey
+	event string
+}
+
+// excerptOf returns a ranking with only one of its events, and without its cloudlets.
+func (s *server) excerptOf(p ledger.Published, event string) (*ranking.Ranking, error) {
+	key := excerptKey{revisionKey{p.Epoch, p.Revision}, event}
+	if kept, ok := s.excerpts.Get(key); ok {
+		return kept, nil
+	}
+	whole, err := s.revisionOf(p.Epoch, p.Revision)
+	if err != nil {
+		return nil, err
+	}
+	part := &ranking.Ranking{Epoch: whole.Epoch, Revision: whole.Revision, EndsAt: whole.EndsAt, PublishedAt: whole.PublishedAt, Complete: whole.Complete}
+	switch e, rankIn := whole.Find(event); {
+	case e == nil:
+		return nil, fmt.Errorf("%w: revision %d of epoch %d does not list %s", ledger.ErrNotFound, p.Revision, p.Epoch, event)
+	case rankIn == "":
+		part.Events = []ranking.Event{*e}
+	default:
+		part.Districts = []ranking.District{{ID: rankIn, Events: []ranking.Event{*e}}}
+	}
+	s.excerpts.Add(key, part)
+	return part, nil
+}
+
+// lastExcerptOf is that of Ledger.LastRanking.
+func (s *server) lastExcerptOf(event string) (*ranking.Ranking, error) {
+	last, _ := s.Ledger.LastPublished(event) // No ranking has revision 0.
+	return s.excerptOf(last, event)
 }
 
 type revisionKey struct {

@@ -55,6 +55,7 @@ func (s *server) listen() (leave func()) {
 		s.cry()
 		go s.cryDecisions(ctx, s.Ledger.Changed(), s.headlines())
 		go s.cryPulses(ctx)
+		go s.prepareSynopses(ctx)
 	}
 	return func() {
 		c.mu.Lock()

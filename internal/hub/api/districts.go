@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"sync"
 
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
@@ -25,6 +26,8 @@ type districtSummary struct {
 	Reporters uint64            `json:"reporters"`
 	LastKnown int               `json:"last_known"`
 	Top       *ranking.Reaching `json:"top,omitempty"`
+	// Kinds has the reporters of its ranked events, by their kind.
+	Kinds map[string]uint64 `json:"kinds,omitempty"`
 	// OpenCalls is nil until they have been counted.
 	OpenCalls *int `json:"open_calls,omitempty"`
 	// PossiblePleas counts its doubtful and unread messages.
@@ -34,27 +37,64 @@ type districtSummary struct {
 }
 
 func (s *server) getDistricts(r *http.Request) (any, error) {
-	newest, _ := s.Ledger.NewestRules()
-	latest := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{})
-	all := []districtSummary{}
+	asked, err := s.districtsAskedFor(r)
+	if err != nil {
+		return nil, err
+	}
 	var called map[string]calls.Counts
 	var unfetched map[string]int
-	if counts, _ := s.countCalls(); s.Calls != nil && !counts.Partial && len(newest.Districts.All()) > 0 {
+	kept, all := s.standingsNow(), []districtSummary{}
+	if counts, _ := s.countCalls(); s.Calls != nil && !counts.Partial && len(kept.rules.Districts.All()) > 0 {
 		called, unfetched = s.callsByDistrict(), s.unfetchedByDistrict()
 	}
-	for _, d := range newest.Districts.All() {
-		own := cmp.Or(latest.OfDistrict(d.ID), &ranking.Ranking{})
-		summary := districtSummary{ID: d.ID, Name: d.Name, Missing: []string{}, Events: len(own.Events), LastKnown: len(own.LastKnown)}
+	for i, summary := range kept.summaries[redacted(r)]() {
+		if !asked.Cover(summary.ID) {
+			continue
+		}
 		if r.URL.Query().Has("borders") {
-			summary.Border = borderOf(d)
+			summary.Border = borderOf(kept.rules.Districts.All()[i])
 		}
 		if called != nil {
-			summary.OpenCalls = new(called[d.ID].Open)
-			summary.PossiblePleas = called[d.ID].Unread + called[d.ID].Doubtful + unfetched[d.ID]
+			summary.OpenCalls = new(called[summary.ID].Open)
+			summary.PossiblePleas = called[summary.ID].Unread + called[summary.ID].Doubtful + unfetched[summary.ID]
 		}
+		all = append(all, summary)
+	}
+	return map[string]any{"epoch": cmp.Or(kept.latest, &ranking.Ranking{}).Epoch, "districts": all}, nil
+}
+
+// keptStandings has how the districts stand in one ranking, without their calls, by whether that is redacted.
+type keptStandings struct {
+	latest    *ranking.Ranking
+	rules     *rules.Rules
+	summaries map[bool]func() []districtSummary
+}
+
+func (s *server) standingsNow() *keptStandings {
+	latest, newest := s.Ledger.Latest(), s.newestRules()
+	kept := s.standings.Load()
+	if kept == nil || kept.latest != latest || kept.rules != newest {
+		kept = &keptStandings{latest, newest, map[bool]func() []districtSummary{}}
+		for _, redacted := range []bool{false, true} {
+			kept.summaries[redacted] = sync.OnceValue(func() []districtSummary { return s.summarise(cmp.Or(latest, &ranking.Ranking{}), newest, redacted) })
+		}
+		s.standings.Store(kept)
+	}
+	return kept
+}
+
+func (s *server) summarise(latest *ranking.Ranking, newest *rules.Rules, redacted bool) (all []districtSummary) {
+	ranked := map[string]ranking.District{}
+	for _, own := range latest.Districts {
+		ranked[own.ID] = own
+	}
+	for _, d := range newest.Districts.All() {
+		own := ranked[d.ID]
+		summary := districtSummary{ID: d.ID, Name: d.Name, Missing: []string{}, Events: len(own.Events), LastKnown: len(own.LastKnown), Kinds: map[string]uint64{}}
 		for _, e := range own.Events {
+			summary.Kinds[e.Kind] += e.Reporters
 			if summary.Reporters += e.Reporters; summary.Top == nil {
-				if redacted(r) {
+				if redacted {
 					e.Description = s.redactDescription(e.Description)
 				}
 				summary.Top = &ranking.Reaching{ID: e.ID, Title: e.Title, Score: e.Score}
@@ -75,8 +115,7 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 	for _, m := range latest.Missing {
 		place(m.ID, m.ID)
 	}
-	all = slices.DeleteFunc(all, func(d districtSummary) bool { return !holderOf(r).Districts.Cover(d.ID) })
-	return map[string]any{"epoch": latest.Epoch, "districts": all}, nil
+	return all
 }
 
 // borderOf leaves out each bend and island of under a hundredth of the district's width.

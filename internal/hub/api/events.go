@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"crest/internal/hub/gallery"
@@ -74,19 +76,20 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	shown, hidden := s.sortOutHidden(s.Gallery.Photos(uint64(current)))
-	reply := event{
-		ID:      id.String(),
-		Samples: append([]gallery.Sample{}, s.Gallery.Samples(uint64(current))...),
-		Photos:  photoLinks(shown), HiddenPhotos: photoLinks(hidden),
-		Lineage: s.Ledger.ChangesOf(id.String()),
-	}
+	reply := event{ID: id.String(), Samples: []gallery.Sample{}, Lineage: s.Ledger.ChangesOf(id.String())}
 	if current != id {
 		reply.MergedInto = current.String()
 	}
-	if err := s.addPlacement(&reply, current.String()); err != nil {
+	var shown, hidden []string
+	latest := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{})
+	if last, err := s.lastExcerptOf(current.String()); err == nil {
+		s.addPlacement(&reply, last, latest, current.String())
+		shown, hidden = s.sortOutHidden(s.Gallery.PhotosIn(last, uint64(current)))
+		reply.Samples = append(reply.Samples, s.Gallery.SamplesIn(last, uint64(current))...)
+	} else if !errors.Is(err, ledger.ErrNotFound) {
 		return nil, err
 	}
+	reply.Photos, reply.HiddenPhotos = photoLinks(shown), photoLinks(hidden)
 	if !reply.Ranked {
 		known, rules := s.Ledger.Catalog()
 		if description, ok := known.Describe(current, rules); ok {
@@ -114,33 +117,19 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 	return reply, nil
 }
 
-func (s *server) addPlacement(reply *event, id string) error {
-	latest := s.Ledger.Latest()
-	last, err := s.Ledger.LastRanking(id)
-	if errors.Is(err, ledger.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
+func (s *server) addPlacement(reply *event, last, latest *ranking.Ranking, id string) {
 	e, rankIn := last.Find(id)
 	reply.Description = &e.Description
-	reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
+	reply.Ranked = cmp.Or(cmp.Compare(last.Epoch, latest.Epoch), last.Revision-latest.Revision) >= 0 // a later one may have come out meanwhile
 	reply.placement = &placement{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch), rankIn}
-	return nil
 }
 
 func (s *server) addLateness(reply *event, id string) error {
-	for _, open := range s.Ledger.OpenLate() {
-		if open.Event == id {
-			late, found, err := s.lateEvent(open, map[int64]*ranking.Ranking{})
-			if found {
-				reply.Late = &late.lateness
-			}
-			return err
-		}
+	all, err := s.lateEvents()
+	if at := slices.IndexFunc(all, func(late lateListings) bool { return late.id == id }); at >= 0 {
+		reply.Late = &all[at].lateness
 	}
-	return nil
+	return err
 }
 
 func (s *server) weight(kind string, epoch int64) uint64 {

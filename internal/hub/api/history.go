@@ -46,20 +46,24 @@ func (s *server) getEventHistory(r *http.Request) (any, error) {
 }
 
 func (s *server) history(id string, span int64) (points []historyPoint, err error) {
-	last, err := s.Ledger.LastRanking(id)
+	last, err := s.lastSynopsisOf(id)
 	if err != nil {
 		return nil, err
 	}
 	for epoch := last.Epoch - span + 1; epoch <= last.Epoch; epoch++ {
-		r, err := s.rankingOf(epoch)
+		r, err := s.newestSynopsisOf(epoch)
 		if errors.Is(err, ledger.ErrNotFound) {
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		if e, rankIn := r.Find(id); e != nil {
-			points = append(points, historyPoint{epoch, r.Complete, &e.Rank, &e.Score, &e.Reporters, rankIn})
+		if e := r.find(id); e != nil {
+			point := historyPoint{Epoch: epoch, Complete: r.Complete, Rank: new(int(cmp.Or(e.rank, e.localRank))), Score: &e.score, Reporters: &e.reporters}
+			if e.rank == 0 {
+				point.RankIn = s.labels.nameOf(int(e.district))
+			}
+			points = append(points, point)
 		} else if len(points) > 0 {
 			points = append(points, historyPoint{Epoch: epoch, Complete: r.Complete})
 		}

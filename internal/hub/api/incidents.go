@@ -56,7 +56,7 @@ func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]
 			d = in.About.Description
 		} else if wasNeverRanked := in.LastEpoch == 0; wasNeverRanked {
 			d.Title = in.ID
-		} else if last, err := s.lastRankingOf(in); err != nil {
+		} else if last, err := s.lastExcerptOf(in.Events[0]); err != nil {
 			return nil, err
 		} else {
 			d = eventIn(last, in.Events[0]).Description
@@ -83,13 +83,6 @@ func (s *server) redactSubject(id string, d ranking.Description) ranking.Descrip
 		shown.Title = id
 	}
 	return shown
-}
-
-func (s *server) lastRankingOf(in incident.Incident) (*ranking.Ranking, error) {
-	if last, err := s.rankingOf(in.LastEpoch); err == nil && eventIn(last, in.Events[0]) != nil {
-		return last, nil
-	}
-	return s.Ledger.LastRanking(in.Events[0]) // a revision has dropped it
 }
 
 func (s *server) showIncident(in incident.Incident, redacted bool) (*shownIncident, error) {
@@ -150,7 +143,7 @@ func (s *server) incidentQuery(r *http.Request) (q incident.Query, err error) {
 			q.Statuses = append(q.Statuses, status)
 		}
 	}
-	if asked.Has("pinned") {
+	if q.Regional = asked.Has("regional"); asked.Has("pinned") {
 		pinned, err := strconv.ParseBool(cmp.Or(asked.Get("pinned"), "true"))
 		if q.Pinned = &pinned; err != nil {
 			return q, fail(http.StatusBadRequest, `"pinned" must be true, false or empty`)
@@ -261,7 +254,7 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) reviewOf(closing incident.Handling) *incident.Review {
 	var reporters uint64
-	if last, err := s.Ledger.LastRanking(closing.Events[0]); err == nil {
+	if last, err := s.lastExcerptOf(closing.Events[0]); err == nil {
 		reporters = eventIn(last, closing.Events[0]).Reporters
 	}
 	settings := s.newestRules().Settings

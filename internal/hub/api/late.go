@@ -2,13 +2,16 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -17,13 +20,29 @@ type lateEvent struct {
 	ranking.Event
 	lateness
 	Samples []gallery.Sample `json:"samples"`
-	// listings are the rankings that it entered late, first the one that its numbers are from.
+}
+
+// lateListings says where an event entered late.
+type lateListings struct {
+	id string
+	lateness
+	score uint64
+	// listings has first the ranking that its numbers are from.
 	listings []listing
 }
 
+// listing is an event in a ranking, under the ID that it had then.
 type listing struct {
-	in *ranking.Ranking
-	as uint64
+	in ledger.Published
+	as string
+}
+
+// keptLate holds the late events as they are until the next step or ruling.
+type keptLate struct {
+	step   uint64
+	latest *ranking.Ranking
+	rules  *rules.Rules
+	events func() ([]lateListings, error)
 }
 
 type lateness struct {
@@ -37,123 +56,187 @@ type lateness struct {
 	ShownLive bool `json:"shown_live"`
 }
 
-// getLate gives the open late events, the heaviest first.
+// getLate gives the open late events, the heaviest first. A limit leaves out first those that the live ranking has shown.
 func (s *server) getLate(r *http.Request) (any, error) {
-	events, homeOf := []lateEvent{}, s.Ledger.Homes()
-	known, rules := s.Ledger.Catalog()
-	read := map[int64]*ranking.Ranking{}
-	for _, open := range s.Ledger.OpenLate() {
-		e, found, err := s.lateEvent(open, read)
+	districts, err := s.districtsAskedFor(r)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := queryLimit(r, math.MaxInt, mostIncidents)
+	if err != nil {
+		return nil, err
+	}
+	all, err := s.lateEvents()
+	if err != nil || len(all) == 0 {
+		return eventList[lateEvent]{Events: []lateEvent{}}, err
+	}
+	homeOf := s.Ledger.Homes()
+	all = slices.DeleteFunc(slices.Clone(all), func(late lateListings) bool { return !districts.All() && !districts.Cover(homeOf(late.id)) })
+	list := eventList[lateEvent]{Events: []lateEvent{}, Total: len(all)}
+	known, inForce := s.Ledger.Catalog()
+	describer := known.Describer(inForce)
+	for _, late := range all[:min(len(all), limit)] {
+		e, err := s.illustrate(late)
 		if err != nil {
 			return nil, err
 		}
-		if !found {
-			continue
-		}
-		id, _ := catalog.ParseID(e.ID)                // the ledger gave it
-		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
+		id, _ := catalog.ParseID(e.ID)             // the ledger gave it
+		if now, ok := describer.Describe(id); ok { // a commander may have renamed it
 			e.Description = now
 		}
-		if e.District = homeOf(e.ID); !holderOf(r).Districts.Cover(e.District) {
-			continue
-		}
-		if last, err := s.Ledger.LastRanking(e.ID); err == nil {
-			e.listings = append(e.listings, listing{last, uint64(id)})
-		}
-		s.illustrate(&e)
+		e.District = homeOf(e.ID)
 		s.narrowSamples(e.Samples, holderOf(r).Districts)
 		if redacted(r) {
 			e.Description = s.redactDescription(e.Description)
 			s.redactSamples(e.Samples)
 		}
-		events = append(events, e)
+		list.Events = append(list.Events, e)
 	}
-	slices.SortStableFunc(events, func(a, b lateEvent) int { return cmp.Compare(b.Score, a.Score) })
-	return map[string][]lateEvent{"events": events}, nil
+	slices.SortStableFunc(list.Events, func(a, b lateEvent) int { return cmp.Compare(b.Score, a.Score) })
+	return list, nil
 }
 
-// illustrate takes the photos, and the samples, from the first listing that has any.
-func (s *server) illustrate(e *lateEvent) {
+// illustrate takes the photos, and the samples, from the first listing that has any, or else from the event's last ranking.
+func (s *server) illustrate(late lateListings) (lateEvent, error) {
+	e := lateEvent{lateness: late.lateness, Samples: []gallery.Sample{}}
+	listings := slices.Clip(late.listings)
+	if last, wasRanked := s.Ledger.LastPublished(late.id); wasRanked {
+		listings = append(listings, listing{last, late.id})
+	}
 	var shown []string
-	e.Samples = []gallery.Sample{}
-	for _, l := range e.listings {
+	for i, l := range listings {
+		if len(shown) > 0 && len(e.Samples) > 0 {
+			break
+		}
+		in, err := s.excerptOf(l.in, l.as)
+		if err != nil {
+			return e, err
+		}
+		if i == 0 {
+			e.Event = *eventIn(in, l.as)
+		}
+		id, _ := catalog.ParseID(l.as) // the ledger gave it
 		if len(shown) == 0 {
-			shown, _ = s.sortOutHidden(s.Gallery.PhotosIn(l.in, l.as))
+			shown, _ = s.sortOutHidden(s.Gallery.PhotosIn(in, uint64(id)))
 		}
 		if len(e.Samples) == 0 {
-			e.Samples = append(e.Samples, s.Gallery.SamplesIn(l.in, l.as)...)
+			e.Samples = append(e.Samples, s.Gallery.SamplesIn(in, uint64(id))...)
 		}
 	}
-	e.Photos = photoLinks(shown)
+	e.ID, e.Photos = late.id, photoLinks(shown)
+	return e, nil
 }
 
-// lateEvent leaves out the photos and the samples.
-func (s *server) lateEvent(open ledger.Late, read map[int64]*ranking.Ranking) (late lateEvent, found bool, _ error) {
+// lateEvents has first those that the live ranking has not shown, the heaviest first. The caller must not change them.
+func (s *server) lateEvents() ([]lateListings, error) {
+	step, _, _ := s.Ledger.Head()
+	kept, now := s.late.Load(), &keptLate{step, s.Ledger.Latest(), s.newestRules(), sync.OnceValues(s.findLateEvents)}
+	if kept == nil || kept.step != now.step || kept.latest != now.latest || kept.rules != now.rules {
+		kept = now
+		s.late.Store(now)
+	}
+	events, err := kept.events()
+	if err != nil {
+		s.late.CompareAndSwap(kept, nil)
+	}
+	return events, err
+}
+
+func (s *server) findLateEvents() ([]lateListings, error) {
+	var unseen, seen []lateListings
+	wasLatest := map[ledger.Published]bool{}
+	for _, open := range s.Ledger.OpenLate() {
+		late, err := s.listingsOf(open)
+		if err != nil {
+			return nil, err
+		} else if len(late.listings) == 0 {
+			continue
+		}
+		if late.ShownLive = s.wasShownLive(late, wasLatest); late.ShownLive {
+			seen = append(seen, late)
+		} else {
+			unseen = append(unseen, late)
+		}
+	}
+	for _, some := range [][]lateListings{unseen, seen} {
+		slices.SortStableFunc(some, func(a, b lateListings) int { return cmp.Compare(b.score, a.score) })
+	}
+	return append(unseen, seen...), nil
+}
+
+func (s *server) listingsOf(open ledger.Late) (lateListings, error) {
+	late := lateListings{id: open.Event}
 	for _, change := range open.Changes {
 		revisions, err := s.revisionsSince(change)
 		if err != nil {
-			return late, false, err
+			return late, err
 		}
-		for _, r := range slices.Backward(revisions) {
-			if e := eventIn(r, change.To[0]); e != nil {
-				late.Change, late.AnnouncedAt, found = change.Seq, revisions[0].PublishedAt, true
-				late.list(r, e)
-				if peak := s.peakBefore(r, e, revisions[0].PublishedAt, read); peak != r {
-					late.list(peak, eventIn(peak, e.ID))
+		for _, o := range slices.Backward(revisions) {
+			if id := change.To[0]; o.find(id) != nil {
+				late.Change, late.AnnouncedAt = change.Seq, revisions[0].At
+				late.list(o, id)
+				if peak := s.peakBefore(o, id, revisions[0].At); peak != o {
+					late.list(peak, id)
 				}
 				break
 			}
 		}
 	}
-	late.ID = open.Event
-	if last, err := s.Ledger.LastRanking(open.Event); found && err == nil {
-		next, err := s.Ledger.Revision(last.Epoch+1, 1)
-		late.ShownLive = last.Epoch == s.Ledger.Latest().Epoch || err == nil && next.PublishedAt.After(late.AnnouncedAt) && s.wasLatest(last)
-	}
-	return late, found, nil
+	return late, nil
 }
 
-func (late *lateEvent) list(r *ranking.Ranking, e *ranking.Event) {
-	id, _ := catalog.ParseID(e.ID) // the ledger gave it
+func (late *lateListings) list(o *synopsis, id string) {
 	at := len(late.listings)
-	if at == 0 || e.Score > late.Score {
-		late.Event, late.Epoch, late.EndsAt, at = *e, r.Epoch, r.EndsAt, 0
+	if score := o.find(id).score; at == 0 || score > late.score {
+		late.score, late.Epoch, late.EndsAt, at = score, o.Epoch, o.endsAt, 0
 	}
-	late.listings = slices.Insert(late.listings, at, listing{r, uint64(id)})
+	late.listings = slices.Insert(late.listings, at, listing{o.Published, id})
 }
 
-// peakBefore returns r, or the missed epoch before it in which e scored highest. Missed epochs are
+// peakBefore returns o, or the missed epoch before it in which an event scored highest. Missed epochs are
 // ranked from the newest back, so only the one in which an event has all but faded announces it.
-// read holds the first revisions that this request has read.
-func (s *server) peakBefore(r *ranking.Ranking, e *ranking.Event, announced time.Time, read map[int64]*ranking.Ranking) *ranking.Ranking {
-	for epoch := r.Epoch - 1; ; epoch-- {
-		if revisions := s.Ledger.Revisions(epoch); read[epoch] == nil && len(revisions) > 0 {
-			read[epoch], _ = s.Ledger.Revision(epoch, revisions[0]) // without it, the search ends here
+func (s *server) peakBefore(o *synopsis, id string, announced time.Time) *synopsis {
+	for epoch := o.Epoch - 1; ; epoch-- {
+		revisions := s.Ledger.Revisions(epoch)
+		if len(revisions) == 0 {
+			return o
 		}
-		earlier := read[epoch]
-		if earlier == nil || earlier.PublishedAt.Before(announced) || eventIn(earlier, e.ID) == nil {
-			return r
+		earlier, err := s.synopsisOf(epoch, revisions[0])
+		if err != nil || earlier.At.Before(announced) || earlier.find(id) == nil {
+			return o
 		}
-		if was := eventIn(earlier, e.ID); was.Score > e.Score {
-			r, e = earlier, was
+		if earlier.find(id).score > o.find(id).score {
+			o = earlier
 		}
 	}
 }
 
-// wasLatest reports whether no higher epoch was out when r was published.
-func (s *server) wasLatest(r *ranking.Ranking) bool {
-	return !slices.ContainsFunc(s.Ledger.Superseded(r, time.Time{}), func(p ledger.Published) bool { return p.Epoch > r.Epoch })
+// wasShownLive notes in wasLatest, for each ranking that it asks about, whether no higher epoch was out when that was published.
+func (s *server) wasShownLive(late lateListings, wasLatest map[ledger.Published]bool) bool {
+	last, wasRanked := s.Ledger.LastPublished(late.id)
+	if !wasRanked || last.Epoch == s.Ledger.Latest().Epoch {
+		return wasRanked
+	}
+	if _, known := wasLatest[last]; !known {
+		earlier := s.Ledger.Superseded(&ranking.Ranking{Epoch: last.Epoch, Revision: last.Revision}, time.Time{})
+		wasLatest[last] = !slices.ContainsFunc(earlier, func(p ledger.Published) bool { return p.Epoch > last.Epoch })
+	}
+	if !wasLatest[last] {
+		return false
+	}
+	next, err := s.synopsisOf(last.Epoch+1, 1)
+	return err == nil && next.At.After(late.AnnouncedAt)
 }
 
 // revisionsSince returns the revisions of a change's epoch, from the one that announced it.
-func (s *server) revisionsSince(change ranking.Change) ([]*ranking.Ranking, error) {
-	var revisions []*ranking.Ranking
+func (s *server) revisionsSince(change ranking.Change) ([]*synopsis, error) {
+	var revisions []*synopsis
 	for _, revision := range slices.Backward(s.Ledger.Revisions(change.Epoch)) {
-		r, err := s.Ledger.Revision(change.Epoch, revision)
+		o, err := s.synopsisOf(change.Epoch, revision)
 		if err != nil {
 			return nil, err
 		}
-		if revisions = slices.Insert(revisions, 0, r); slices.ContainsFunc(r.Changes, func(c ranking.Change) bool { return c.Seq == change.Seq }) {
+		if revisions = slices.Insert(revisions, 0, o); o.firstChange <= change.Seq && change.Seq <= o.lastChange {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -12,11 +13,10 @@ import (
 )
 
 func (s *server) getChanges(r *http.Request) (any, error) {
-	after, err := queryNumber(r, "after")
+	changes, err := s.changesAskedFor(r)
 	if err != nil {
 		return nil, err
 	}
-	changes := s.Ledger.Changes(after)
 	if redacted(r) {
 		changes = redactChanges(changes)
 	}
@@ -40,6 +40,42 @@ func (s *server) getChanges(r *http.Request) (any, error) {
 		}
 	}
 	return map[string][]announcement{"changes": list}, nil
+}
+
+// changesAskedFor goes by when each was made. A revision's announcements name a past epoch, so they count with those around them.
+func (s *server) changesAskedFor(r *http.Request) ([]ranking.Change, error) {
+	after, badAfter := queryNumber(r, "after")
+	since, badSince := queryNumber(r, "since")
+	until, badUntil := queryNumber(r, "until")
+	if err := cmp.Or(badAfter, badSince, badUntil); err != nil {
+		return nil, err
+	} else if since == 0 && until == 0 {
+		return s.Ledger.Changes(after), nil
+	}
+	changes := s.Ledger.Changes(max(after, s.lastChangeBefore(int64(since))))
+	if until > 0 {
+		if end := slices.IndexFunc(changes, func(c ranking.Change) bool { return c.Epoch > int64(until) }); end >= 0 {
+			changes = changes[:end]
+		}
+	}
+	return changes, nil
+}
+
+// lastChangeBefore returns the Seq of the last announcement that was made before any of an epoch or a later one. It reads only the end of a long list.
+func (s *server) lastChangeBefore(epoch int64) uint64 {
+	for count := 1024; ; count *= 4 {
+		last := s.Ledger.LastChanges(count)
+		first := slices.IndexFunc(last, func(c ranking.Change) bool { return c.Epoch >= epoch })
+		if first < 0 {
+			first = len(last)
+		}
+		isOfItsOwnTime := func(c ranking.Change) bool { return c.Type != ranking.Belated }
+		if first > 0 && (len(last) < count || slices.ContainsFunc(last[:first], isOfItsOwnTime)) {
+			return last[first-1].Seq
+		} else if len(last) < count {
+			return 0
+		}
+	}
 }
 
 type announcement struct {

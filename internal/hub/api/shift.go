@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"slices"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -25,18 +27,20 @@ type shiftEvent struct {
 	WhyNot *absence `json:"why_not,omitempty"`
 }
 
-// placing is what is kept of an event in a ranking, so that a long span is read from the disk once.
-type placing struct {
-	// district is "" in the ranking of the whole region.
-	district  string
-	rank      int
-	id        string
-	reporters uint64
+// eventList has the first of Total events.
+type eventList[Event any] struct {
+	Events []Event `json:"events"`
+	Total  int     `json:"total"`
 }
 
-// getEvents gives every event that was ranked in an epoch from "since" on, by its best rank.
+// getEvents gives every event that was ranked in an epoch from "since" on, by its best rank. With "left", it gives
+// only those that the latest ranking lacks, and describes them as their incidents do.
 func (s *server) getEvents(r *http.Request) (any, error) {
 	since, err := queryNumber(r, "since")
+	if err != nil {
+		return nil, err
+	}
+	limit, err := queryLimit(r, math.MaxInt, mostIncidents)
 	if err != nil {
 		return nil, err
 	}
@@ -44,83 +48,86 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	latest, epochs := s.Ledger.Latest(), s.Ledger.Epochs(int64(since))
+	latest, epochs := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), s.Ledger.Epochs(int64(since))
 	if len(epochs) > longestShift {
 		return nil, fail(http.StatusBadRequest, "this covers at most %d epochs; ask with since=%d or later", longestShift, epochs[len(epochs)-longestShift].Epoch)
 	}
-	byID := map[string]*shiftEvent{}
-	events := []*shiftEvent{}
-	for _, p := range epochs {
-		if latest == nil || p.Epoch > latest.Epoch { // it came out meanwhile
-			break
-		}
-		placings, err := s.placingsOf(p)
-		if err != nil {
-			return nil, err
-		}
-		for _, placed := range placings {
-			if isOfRegion := placed.district == ""; isOfRegion != districts.All() || !districts.Cover(placed.district) {
-				continue
-			}
-			e := byID[placed.id]
-			if e == nil {
-				e = &shiftEvent{ID: placed.id, FirstEpoch: p.Epoch, BestRank: placed.rank}
-				byID[e.ID], events = e, append(events, e)
-			}
-			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, placed.rank), max(e.MostReporters, placed.reporters)
-		}
+	cameMeanwhile := func(p ledger.Published) bool { return p.Epoch > latest.Epoch }
+	events, err := s.coursesIn(slices.DeleteFunc(epochs, cameMeanwhile), districts)
+	if err != nil {
+		return nil, err
 	}
-	heights := s.heights()
-	for _, e := range events {
-		if err := s.describeShiftEvent(e, heights, latest, redacted(r)); err != nil {
-			return nil, err
-		}
+	onlyLeft := r.URL.Query().Has("left")
+	if onlyLeft {
+		events = slices.DeleteFunc(events, func(e *shiftEvent) bool { return e.LastEpoch == latest.Epoch })
 	}
 	slices.SortStableFunc(events, func(a, b *shiftEvent) int {
 		return cmp.Or(cmp.Compare(a.BestRank, b.BestRank), cmp.Compare(b.MostReporters, a.MostReporters))
 	})
-	return map[string][]*shiftEvent{"events": events}, nil
-}
-
-func (s *server) placingsOf(p ledger.Published) ([]placing, error) {
-	key := revisionKey{p.Epoch, p.Revision}
-	if kept, ok := s.placings.Get(key); ok {
-		return kept, nil
-	}
-	r, err := s.Ledger.Revision(p.Epoch, p.Revision)
-	if err != nil {
-		return nil, err
-	}
-	var placings []placing
-	for _, d := range append([]ranking.District{{Events: r.Events}}, r.Districts...) {
-		for i, e := range d.Events {
-			placings = append(placings, placing{d.ID, i + 1, e.ID, e.Reporters})
+	list, heights := eventList[*shiftEvent]{events[:min(len(events), limit)], len(events)}, s.heights()
+	for _, e := range list.Events {
+		if err := s.describeShiftEvent(e, heights, onlyLeft); err != nil {
+			return nil, err
+		}
+		now, rankIn := latest.Find(e.ID)
+		if id, err := catalog.ParseID(e.ID); err == nil && (now == nil || rankIn != "") {
+			e.WhyNot = s.absenceOf(id, latest)
+		}
+		if redacted(r) {
+			e.Description = s.redactDescription(e.Description)
+			e.WhyNot.redact()
 		}
 	}
-	s.placings.Add(key, placings)
-	return placings, nil
+	return list, nil
 }
 
-func (s *server) describeShiftEvent(e *shiftEvent, heights heights, latest *ranking.Ranking, redacted bool) error {
-	last, err := s.Ledger.LastRanking(e.ID)
+// coursesIn follows the events through the rankings of some districts, or through the region's.
+func (s *server) coursesIn(epochs []ledger.Published, districts access.Districts) ([]*shiftEvent, error) {
+	var wanted []uint16
+	for _, id := range districts {
+		wanted = append(wanted, uint16(s.labels.numberOf(id)))
+	}
+	byID, events := map[catalog.ID]*shiftEvent{}, []*shiftEvent{}
+	for _, p := range epochs {
+		o, err := s.synopsisOf(p.Epoch, p.Revision)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range o.rows {
+			rank := int(row.rank)
+			if !districts.All() {
+				rank = int(row.localRank)
+			}
+			if rank == 0 || !districts.All() && !slices.Contains(wanted, row.district) {
+				continue
+			}
+			e := byID[row.id]
+			if e == nil {
+				e = &shiftEvent{ID: row.id.String(), FirstEpoch: p.Epoch, BestRank: rank}
+				byID[row.id], events = e, append(events, e)
+			}
+			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, rank), max(e.MostReporters, row.reporters)
+		}
+	}
+	return events, nil
+}
+
+// describeShiftEvent reads no ranking if the incident's brief will do.
+func (s *server) describeShiftEvent(e *shiftEvent, heights heights, briefly bool) error {
+	in, _ := s.Ledger.Incident(e.ID)
+	if then, hasBrief := heights.describe(&in, nil); briefly && hasBrief && in.ID == e.ID {
+		e.Description, e.District = then, in.District
+		return nil
+	}
+	last, err := s.lastExcerptOf(e.ID)
 	if err != nil {
 		return err
 	}
 	row := eventIn(last, e.ID)
 	e.Description = row.Description
-	if in, _ := s.Ledger.Incident(e.ID); in.ID == e.ID {
-		if then, isPast := heights.describe(&in, row); isPast {
-			then.District, then.FirstSeen = row.District, row.FirstSeen
-			e.Description = then
-		}
-	}
-	now, rankIn := latest.Find(e.ID)
-	if id, err := catalog.ParseID(e.ID); err == nil && (now == nil || rankIn != "") {
-		e.WhyNot = s.absenceOf(id, latest)
-	}
-	if redacted {
-		e.Description = s.redactDescription(e.Description)
-		e.WhyNot.redact()
+	if then, isPast := heights.describe(&in, row); isPast && in.ID == e.ID {
+		then.District, then.FirstSeen = row.District, row.FirstSeen
+		e.Description = then
 	}
 	return nil
 }

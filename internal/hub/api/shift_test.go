@@ -40,7 +40,7 @@ func TestALateEventIsListedWithItsEpochUntilItIsDismissed(t *testing.T) {
 		t.Errorf("after a live ranking listed it: %s", late)
 	}
 	h.rule(`{"action": "dismiss", "events": ["E-1"]}`)
-	if late := h.get("/v1/late"); late != `{"events":[]}`+"\n" {
+	if late := h.get("/v1/late"); late != `{"events":[],"total":0}`+"\n" {
 		t.Errorf("after a dismissal: %s", late)
 	}
 }

@@ -20,6 +20,7 @@ import (
 type leanStatus struct {
 	summary
 	Links     linksAndBacklog `json:"links"`
+	Idle      []idleSite      `json:"idle"`
 	Urgent    uint32          `json:"urgent"`
 	Districts int             `json:"districts"`
 	// Photos are those of the latest ranking, by the index of their event, so that the ranking is sent once.
@@ -52,7 +53,7 @@ func (s *server) leanNewsOf(now summary, photos [][]string) (n *leanNews, err er
 		now.BehindMs = new(int64)
 	}
 	newest, _ := s.Ledger.NewestRules()
-	status := leanStatus{now, s.silences(), s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
+	status := leanStatus{now, s.silences(), s.idle.list(), s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
 	for i, ids := range photos {
 		status.Photos[i] = photoLinks(ids)
 	}

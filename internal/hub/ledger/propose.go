@@ -166,7 +166,7 @@ func (m *memory) contentOf(e Entry) (_ *stepContent, err error) {
 
 func (m *memory) factOf(c *stepContent) (f publishedFact) {
 	if r := c.ranking; r != nil {
-		f.Complete, f.At, f.Changes, f.Listing = r.Complete, r.PublishedAt, r.Changes, m.incidents.book.ListingOf(r.Listed())
+		f.Complete, f.At, f.Changes, f.Listing = r.Complete, r.PublishedAt, r.Changes, m.incidents.book.ListingOf(r.Listed(), len(r.Events))
 	}
 	return f
 }

@@ -155,7 +155,7 @@ func (b *Book) followEdition() {
 
 func (b *Book) rework(family []int32) {
 	for _, n := range family {
-		b.events[n].status, b.events[n].pinned = 0, false
+		b.events[n].status, b.events[n].marks = 0, b.events[n].marks&localMark
 		delete(b.Pins, n)
 		delete(b.Unranked, n)
 		delete(b.Unplaced, n)
@@ -163,7 +163,10 @@ func (b *Book) rework(family []int32) {
 	for _, in := range b.incidentsOf(family) {
 		n := b.number(in.Events[0])
 		if b.events[n].status = codeOf(in.Status); in.Pinned {
-			b.events[n].pinned, b.Pins[n] = true, nanos(in.pinnedAt)
+			b.events[n].marks, b.Pins[n] = b.events[n].marks|pinnedMark, nanos(in.pinnedAt)
+		}
+		if slices.ContainsFunc(in.Events[1:], b.ledTheRegion) {
+			b.events[n].marks |= regionalMark
 		}
 		if b.events[n].step == 0 {
 			b.Unranked[n] = true
@@ -176,6 +179,11 @@ func (b *Book) rework(family []int32) {
 			}
 		}
 	}
+}
+
+func (b *Book) ledTheRegion(id string) bool {
+	n, known := b.lookUp(id)
+	return known && b.events[n].step > 0 && b.events[n].marks&localMark == 0
 }
 
 // incidentsOf is Record.All for a family's part of the record.

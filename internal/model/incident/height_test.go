@@ -10,7 +10,7 @@ import (
 )
 
 func sight(book *Book, r *ranking.Ranking) {
-	l := book.ListingOf(r.Events)
+	l := book.ListingOf(r.Events, len(r.Events))
 	l.Heights = book.HeightsIn(r)
 	book.Sight(uint64(r.Epoch), r.Epoch, endOf(r.Epoch), 6, l)
 }

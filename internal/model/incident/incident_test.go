@@ -90,7 +90,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			if ranked := slices.Sorted(maps.Keys(r.Sightings)); rapid.Bool().Draw(t, "returns") {
 				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), endOf(40+epoch)
 				r.Sightings[id] = r.Sightings[id].And(40+epoch, at, 6)
-				book.Sight(uint64(41+epoch), 39, endOf(39), 6, book.ListingOf(nil))
+				book.Sight(uint64(41+epoch), 39, endOf(39), 6, book.ListingOf(nil, 0))
 				book.Sight(uint64(41+epoch), 40+epoch, at, 6, listingOf(&book, id))
 			} else if len(standing) > 0 {
 				standing[0].Undos = []Turn{{Ruling: rules.Ruling{Seq: uint64(40 + epoch), Action: rules.Undo, At: endOf(40 + epoch)}}}
@@ -116,7 +116,7 @@ func announced(c ranking.Change) Announcement {
 func homeOf(event string) string { return fmt.Sprint(event[len(event)-1] % 2) }
 
 func listingOf(book *Book, id string) Listing {
-	return book.ListingOf([]ranking.Event{{ID: id, Description: ranking.Description{District: homeOf(id)}}})
+	return book.ListingOf([]ranking.Event{{ID: id, Description: ranking.Description{District: homeOf(id)}}}, 1)
 }
 
 func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
@@ -132,7 +132,7 @@ func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
 				events, all.Events, all.Homes = append(events, e), append(all.Events, e.ID), append(all.Homes, e.District)
 			}
 			epoch, at := rapid.Int64Range(1, 9).Draw(t, "epoch"), time.Unix(int64(step+1), 0)
-			brief.Sight(step+1, epoch, at, 2, brief.ListingOf(events))
+			brief.Sight(step+1, epoch, at, 2, brief.ListingOf(events, len(events)))
 			whole.Sight(step+1, epoch, at, 2, all)
 			if got, want := brief.List(story, Query{Limit: 9}), whole.List(story, Query{Limit: 9}); !reflect.DeepEqual(got, want) || brief.LastRanked("E-1") != whole.LastRanked("E-1") {
 				t.Fatalf("got %+v, want %+v", got, want)

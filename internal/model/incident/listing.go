@@ -16,6 +16,9 @@ type Listing struct {
 	// Continues means that all of the one before are listed too, but for those that have Left or are among the Events.
 	Continues bool     `json:"continues,omitempty"`
 	Left      []string `json:"left,omitempty"`
+	// Local are the events that are ranked for the first time, and only by their districts. Risen are such events that the region now ranks.
+	Local []string `json:"local,omitempty"`
+	Risen []string `json:"risen,omitempty"`
 	// Grown and Heights are what Book.Grown and Book.HeightsIn gave the ranking's hub.
 	Grown   []string          `json:"grown,omitempty"`
 	Heights map[string]Height `json:"heights,omitempty"`
@@ -26,8 +29,8 @@ type listed struct {
 	Home uint16
 }
 
-// ListingOf returns that of the next ranking to be sighted.
-func (b *Book) ListingOf(events []ranking.Event) Listing {
+// ListingOf returns that of the next ranking to be sighted. The region ranks the first so many events, and only districts the rest.
+func (b *Book) ListingOf(events []ranking.Event, regional int) Listing {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l, before := Listing{Continues: true}, map[string]string{}
@@ -35,6 +38,12 @@ func (b *Book) ListingOf(events []ranking.Event) Listing {
 		before[b.idOf(was.N)] = b.Homes.List[was.Home]
 	}
 	for i := range events {
+		n, known := b.lookUp(events[i].ID)
+		if isNew := !known || b.events[n].step == 0; isNew && i >= regional {
+			l.Local = append(l.Local, events[i].ID)
+		} else if !isNew && i < regional && b.events[n].marks&localMark != 0 {
+			l.Risen = append(l.Risen, events[i].ID)
+		}
 		if home, stays := before[events[i].ID]; stays && home == events[i].District {
 			delete(before, events[i].ID)
 		} else {
@@ -62,6 +71,14 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 		if b.Listed = append(b.Listed, listed{N: b.number(id)}); l.Homes != nil {
 			b.Listed[len(b.Listed)-1].Home = uint16(b.Homes.add(l.Homes[i]))
 		}
+	}
+	for _, id := range l.Local {
+		n := b.number(id)
+		b.events[n].marks |= localMark
+	}
+	for _, id := range l.Risen {
+		n := b.number(id)
+		b.events[n].marks &^= localMark
 	}
 	for _, now := range b.Listed {
 		e := &b.events[now.N]

@@ -13,6 +13,8 @@ type Query struct {
 	Districts []string
 	// Pinned, unless nil, is whether they are.
 	Pinned *bool
+	// Regional leaves out those that only districts have ranked, unless they are pinned.
+	Regional bool
 	// Only and Except name incidents by their present IDs.
 	Only, Except []string
 	// After, unless zero, is the Next of the page before. Limit must be positive.
@@ -133,7 +135,9 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 	firstEvents := func(ids []string) []bool {
 		named := make([]bool, len(b.events))
 		for _, id := range ids {
-			if in, found := b.find(id, worked); found && in.ID == id {
+			if n, known := b.lookUp(id); known && b.events[n].next == alone {
+				named[n] = true
+			} else if in, found := b.find(id, worked); found && in.ID == id {
 				named[b.number(in.Events[0])] = true
 			}
 		}
@@ -142,10 +146,11 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 	only, except := firstEvents(q.Only), firstEvents(q.Except)
 	return func(n int32) (at Cursor, _ bool) {
 		e := &b.events[n]
-		if !wanted[e.status] || !homes[e.home] || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && e.pinned != *q.Pinned {
+		pinned := e.marks&pinnedMark != 0
+		if !wanted[e.status] || !homes[e.home] || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && pinned != *q.Pinned || q.Regional && !e.isRegional() {
 			return at, false
 		}
-		if at.lastEpoch = e.lastEpoch; e.pinned {
+		if at.lastEpoch = e.lastEpoch; pinned {
 			at.pinnedAt = b.Pins[n]
 		}
 		return at, true

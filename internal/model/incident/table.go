@@ -37,8 +37,22 @@ type event struct {
 	home uint16
 	// status is 1 more than the place in Statuses of the incident whose first event this is, or else 0.
 	status uint8
-	pinned bool
+	marks  marks
 }
+
+type marks uint8
+
+const (
+	// pinnedMark is on the first event of a pinned incident.
+	pinnedMark marks = 1 << iota
+	// localMark is on an event that only its district has ever ranked.
+	localMark
+	// regionalMark is on the first event of an incident with several, if any of them is not local.
+	regionalMark
+)
+
+// isRegional reports whether the incident whose first event this is belongs on the region's list.
+func (e *event) isRegional() bool { return e.marks != localMark }
 
 const alone = -1
 

@@ -48,7 +48,7 @@
     get:
       summary: The districts, and how each stands in the latest ranking
       x-role: viewer
-      parameters: [{name: borders, in: query, allowEmptyValue: true, description: Add each one's border., schema: {type: string}}]
+      parameters: [{name: borders, in: query, allowEmptyValue: true, description: Add each one's border., schema: {type: string}}, {name: district, in: query, description: Only that one., schema: {type: string}}]
       responses:
         "200":
           description: By ID.

@@ -2,11 +2,13 @@
     get:
       summary: Every event that was ranked since an epoch, by its best rank
       x-role: viewer
-      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}, {name: district, in: query, description: Go by that district's rankings., schema: {type: string}}]
+      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}, {name: district, in: query, description: Go by that district's rankings., schema: {type: string}},
+        &eventLimit {name: limit, in: query, description: Give only so many. By default all., schema: {type: integer, minimum: 1, maximum: 10000}},
+        {name: left, in: query, allowEmptyValue: true, description: "Only those that the latest ranking lacks, each with only the title, kind and place that its incident has.", schema: {type: string}}]
       responses:
         "200":
           description: The events.
-          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/ShiftEvent"}}}}}}
+          content: {application/json: {schema: {type: object, required: [events], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/ShiftEvent"}}}}}}
         "304": *unchanged
         default: *error
   /v1/search:
@@ -24,10 +26,11 @@
     get:
       summary: The events that were announced as late, until a commander dismisses or closes them
       x-role: viewer
+      parameters: [{name: district, in: query, description: Only those whose home it is., schema: {type: string}}, *eventLimit]
       responses:
         "200":
-          description: The heaviest first.
-          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/LateEvent"}}}}}}
+          description: The heaviest first. A limit leaves out first those that the live ranking has shown.
+          content: {application/json: {schema: {type: object, required: [events], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/LateEvent"}}}}}}
         "304": *unchanged
         default: *error
   /v1/events/{id}:
@@ -55,7 +58,10 @@
     get:
       summary: Announcements
       x-role: viewer
-      parameters: [{name: after, in: query, description: The last seq that the reader has seen., schema: {type: integer, minimum: 0}}]
+      parameters:
+        - {name: after, in: query, description: The last seq that the reader has seen., schema: {type: integer, minimum: 0}}
+        - {name: since, in: query, description: Only those from the first of this epoch or a later one., schema: {type: integer, minimum: 0}}
+        - {name: until, in: query, description: Only those before the first of a later epoch., schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: Oldest first.

@@ -95,6 +95,7 @@
         events: *integer
         reporters: {type: integer, description: The sum over its ranked events.}
         last_known: *integer
+        kinds: {type: object, additionalProperties: *integer, description: The reporters of its ranked events by their kind.}
         open_calls: {type: integer, description: "Absent until the hub has counted them."}
         possible_pleas: {type: integer, description: Its doubtful and unread messages.}
         border: {type: array, description: Rough rings of latitude and longitude., items: {type: array, items: {type: array, items: {type: number}}}}
