@@ -26,7 +26,7 @@ var districtRoutes = map[string]string{
 	"GET /v1/epochs": "", "GET /v1/map": "", "GET /v1/basemap": "", "GET /v1/silences": "", "GET /v1/openapi.yaml": "", "GET /v1/status": "",
 	"GET /v1/districts": "", "GET /v1/districts/{district}/rankings/{name}": "", "GET /v1/rankings/stream": "", "GET /v1/alerts.atom": "",
 	"GET /v1/events": "", "GET /v1/events/{id}": "", "GET /v1/events/{id}/history": "", "GET /v1/events/{id}/reports": "",
-	"GET /v1/search": "", "GET /v1/late": "", "GET /v1/changes": "", "GET /v1/timeline.csv": "",
+	"GET /v1/search": "", "GET /v1/late": "", "GET /v1/turnover": "", "GET /v1/changes": "", "GET /v1/timeline.csv": "",
 	"GET /v1/rulings": "", "POST /v1/rulings": `{"action": "resolve", "events": ["E-{n}"]}`,
 	"GET /v1/incidents": "", "GET /v1/incidents/{id}": "", "POST /v1/incidents": `{"text": "Levee seeps"}`, "POST /v1/incidents/{id}": `{"note": "a"}`,
 	"GET /v1/calls": "", "GET /v1/calls.csv": "", "GET /v1/calls.geojson": "", "GET /v1/calls.kml": "", "GET /v1/calls.cot": "",

@@ -22,6 +22,8 @@ type crier struct {
 	newest    atomic.Pointer[cry]
 	// urgent is the last digest of the most urgent calls, or 0.
 	urgent atomic.Uint32
+	// gravest has a gravestWatch for each sight.
+	gravest sync.Map
 }
 
 // cry is the news of one moment.
@@ -52,6 +54,7 @@ func (s *server) listen() (leave func()) {
 		var ctx context.Context
 		ctx, c.stop = context.WithCancel(context.Background())
 		c.urgent.Store(0)
+		c.gravest.Clear()
 		s.cry()
 		go s.cryDecisions(ctx, s.Ledger.Changed(), s.headlines())
 		go s.cryPulses(ctx)
@@ -104,9 +107,10 @@ func (s *server) cryPulses(ctx context.Context) {
 	var digested chan struct{}
 	var version uint64
 	for sleep.For(ctx, pulse) {
-		if counts, _ := s.countCalls(); digested == nil && counts.Version != version {
-			version, digested = counts.Version, make(chan struct{})
-			go s.digestUrgent(digested)
+		if counts, _ := s.countCalls(); digested == nil && s.Calls != nil {
+			digested = make(chan struct{})
+			go s.digestCalls(counts.Version != version, digested)
+			version = counts.Version
 		}
 		if digested != nil {
 			select {
@@ -119,8 +123,11 @@ func (s *server) cryPulses(ctx context.Context) {
 	}
 }
 
-func (s *server) digestUrgent(done chan<- struct{}) {
+func (s *server) digestCalls(haveChanged bool, done chan<- struct{}) {
 	defer close(done)
-	digest, _ := s.Calls.DigestOfUrgent(usualCalls, s.Now()) // After a failure it differs, so the boards ask and are told.
-	s.crier.urgent.Store(digest)
+	if haveChanged {
+		digest, _ := s.Calls.DigestOfUrgent(usualCalls, s.Now()) // After a failure it differs, so the boards ask and are told.
+		s.crier.urgent.Store(digest)
+	}
+	s.renewAllGravest()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"crest/internal/hub/access"
@@ -36,7 +37,8 @@ const usualIncidents, mostIncidents = 2000, 10_000
 // One that only an earlier release has ranked, or none, is as the catalog has it.
 func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]shownIncident, error) {
 	known, inForce := s.Ledger.Catalog()
-	latest, describer, all := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), known.Describer(inForce), []shownIncident{}
+	latest, all := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), []shownIncident{}
+	describer := sync.OnceValue(func() catalog.Describer { return known.Describer(inForce) })
 	heights := s.heights()
 	for _, in := range incidents {
 		var shown shownIncident
@@ -50,7 +52,7 @@ func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]
 			d = then
 		} else if now != nil {
 			d = now.Description
-		} else if described, isKnown := describer.Describe(id); isKnown {
+		} else if described, isKnown := describer().Describe(id); isKnown {
 			d = described
 		} else if in.About != nil {
 			d = in.About.Description
@@ -153,13 +155,24 @@ func (s *server) incidentQuery(r *http.Request) (q incident.Query, err error) {
 	case ranked == "top" && len(q.Districts) == 0:
 		q.Only = idsOfEvents(latest.Events)
 	case ranked == "top":
-		q.Only = idsOfEvents(latest.Listed())
+		q.Only = rankedIn(latest, q.Districts)
 	case ranked == "earlier" && q.Pinned == nil:
-		q.Except, q.Pinned = idsOfEvents(latest.Listed()), new(false)
+		q.Except, q.Pinned = rankedIn(latest, q.Districts), new(false)
 	case ranked != "":
 		return q, fail(http.StatusBadRequest, `"ranked" must be top or, without "pinned", earlier`)
 	}
 	return q, nil
+}
+
+// rankedIn names the events of the region's ranking, and of some districts'.
+func rankedIn(r *ranking.Ranking, districts access.Districts) []string {
+	ids := idsOfEvents(r.Events)
+	for _, d := range r.Districts {
+		if districts.Cover(d.ID) {
+			ids = append(ids, idsOfEvents(d.Events)...)
+		}
+	}
+	return ids
 }
 
 func idsOfEvents(events []ranking.Event) []string {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"sync"
 
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
@@ -15,11 +16,11 @@ type heights map[string]string
 
 func (s *server) heights() heights {
 	known, inForce := s.Ledger.Catalog()
-	titles, overlay, describer := heights{}, known.Overlay(), known.Describer(inForce)
+	titles, overlay, describer := heights{}, known.Overlay(), sync.OnceValue(func() catalog.Describer { return known.Describer(inForce) })
 	for _, ruling := range inForce.Rulings {
 		if ruling.Action == rules.Rename {
 			id, _ := catalog.ParseID(ruling.Events[0]) // The ledger has checked it.
-			d, _ := describer.Describe(overlay.Shown(id))
+			d, _ := describer().Describe(overlay.Shown(id))
 			titles[overlay.Shown(id).String()] = d.Title
 		}
 	}

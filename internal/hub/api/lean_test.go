@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
+	"crest/internal/model/plight"
 )
 
 func TestALeanStreamSendsOnlyWhatChanges(t *testing.T) {
@@ -44,7 +46,14 @@ func TestALeanStreamSendsOnlyWhatChanges(t *testing.T) {
 		hears("data:{}", 80)
 		h.Shelf.Add(1, "abc")
 		hears(`"photos":{"1":[{"url":"/v1/photos/abc"}]}`, 120)
-		h.Call("p0", apitest.Attic(1))
+		var five []call.Call
+		for seq := range uint64(5) {
+			five = append(five, apitest.Attic(2+seq))
+			five[seq].Plight.Signs = plight.Dying
+		}
+		h.Call("p0", five...)
+		hears(`"id":"S-p0-6"`, 160+5*300)
+		h.Call("p0", apitest.Attic(9)) // It is not among the gravest.
 		hears(`"urgent":`, 160)
 		h.Publish(h.Next(1, 3))
 		hears(`"missing":[{"id":"p0"`, 50_000)

@@ -139,7 +139,7 @@ func exchanges() []exchange {
 		{200, "GET /v1/rankings/stream", ""}, {200, "GET /v1/epochs", ""}, {200, "GET /v1/local/ranking", ""}, {200, "GET /v1/changes?after=0", ""}, {200, "GET /v1/steps", ""},
 		{200, "GET /v1/photos/abc", ""}, {404, "GET /v1/photos/abc/full", ""}, {202, "POST /v1/photos/abc/full", ""},
 		{202, "GET /v1/photos/abc/full", ""}, {200, "GET /v1/photos/ready/full", ""}, {200, "POST /v1/photos/abc/hide", `{"by": "ops"}`},
-		{200, "GET /v1/events/E-1", ""}, {200, "GET /v1/events/E-26", ""}, {200, "GET /v1/late", ""}, {200, "GET /v1/events?since=0", ""}, {200, "GET /v1/events/E-1/history?epochs=9", ""},
+		{200, "GET /v1/events/E-1", ""}, {200, "GET /v1/events/E-26", ""}, {200, "GET /v1/late", ""}, {200, "GET /v1/turnover?since=2027-01-05T06:00:00Z", ""}, {200, "GET /v1/events?since=0", ""}, {200, "GET /v1/events/E-1/history?epochs=9", ""},
 		{200, "POST /v1/photos/abc/unhide", `{}`}, {200, "GET /v1/hidings", ""}, {200, "GET /v1/map", ""}, {200, "GET /v1/basemap", ""},
 		{201, "POST /v1/rulings", merge}, {200, "POST /v1/rulings", merge},
 		{201, "POST /v1/rulings", `{"action": "add-place", "name": "Pier", "aliases": ["Muelle"], "lat": 29, "lon": -90, "note": "new"}`},

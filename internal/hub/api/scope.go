@@ -28,8 +28,8 @@ func (s *server) guards() map[string]guard {
 		"GET /v1/epochs": open, "GET /v1/map": open, "GET /v1/basemap": open, "GET /v1/silences": open, "GET /v1/openapi.yaml": open,
 
 		"GET /v1/districts": narrowed, "GET /v1/rankings/stream": narrowed, "GET /v1/alerts.atom": narrowed, "GET /v1/status": narrowed,
-		"GET /v1/events": narrowed, "GET /v1/search": narrowed, "GET /v1/late": narrowed, "GET /v1/changes": narrowed, "GET /v1/rulings": narrowed,
 		"GET /v1/incidents.geojson": narrowed, "GET /v1/fleet.geojson": narrowed,
+		"GET /v1/events": narrowed, "GET /v1/search": narrowed, "GET /v1/late": narrowed, "GET /v1/turnover": narrowed, "GET /v1/changes": narrowed, "GET /v1/rulings": narrowed,
 		"GET /v1/incidents": narrowed, "POST /v1/incidents": narrowed, "GET /v1/timeline.csv": narrowed,
 		"GET /v1/calls": narrowed, "GET /v1/calls.csv": narrowed, "GET /v1/calls.geojson": narrowed, "GET /v1/calls.kml": narrowed, "GET /v1/calls.cot": narrowed, "GET /v1/notices": narrowed, "POST /v1/notices": narrowed,
 

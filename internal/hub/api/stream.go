@@ -52,7 +52,7 @@ func (s *server) newsNow(reader access.Holder, district string) (n *news, err er
 		}
 	}
 	n.status, err = json.Marshal(summary)
-	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos) })
+	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos, s.gravestFor(reader)) })
 	return n, err
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -19,10 +20,13 @@ import (
 // that, as events without a name. Its status also has what a board would otherwise keep asking for.
 type leanStatus struct {
 	summary
-	Links     linksAndBacklog `json:"links"`
-	Idle      []idleSite      `json:"idle"`
-	Urgent    uint32          `json:"urgent"`
-	Districts int             `json:"districts"`
+	Links   linksAndBacklog `json:"links"`
+	Idle    []idleSite      `json:"idle"`
+	Gravest *gravest        `json:"gravest"`
+	// Unowned counts the scenes that nobody has.
+	Unowned   int    `json:"unowned"`
+	Urgent    uint32 `json:"urgent"`
+	Districts int    `json:"districts"`
 	// Photos are those of the latest ranking, by the index of their event, so that the ranking is sent once.
 	Photos map[int][]ranking.Photo `json:"photos"`
 }
@@ -48,12 +52,12 @@ type leanStep struct {
 	withTime, packed bool
 }
 
-func (s *server) leanNewsOf(now summary, photos [][]string) (n *leanNews, err error) {
+func (s *server) leanNewsOf(now summary, photos [][]string, scenes *gravest) (n *leanNews, err error) {
 	if now.Fresh {
 		now.BehindMs = new(int64)
 	}
 	newest, _ := s.Ledger.NewestRules()
-	status := leanStatus{now, s.silences(), s.idle.list(), s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
+	status := leanStatus{now, s.silences(), s.idle.list(), scenes, cmp.Or(scenes, &gravest{}).unowned, s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
 	for i, ids := range photos {
 		status.Photos[i] = photoLinks(ids)
 	}
@@ -77,6 +81,7 @@ func (n *leanNews) step(asked leanStep) (event []byte, onlyCounts bool) {
 		}
 		data, _ := json.Marshal(patch) // it was read from JSON
 		delete(patch, "calls")
+		delete(patch, "unowned")
 		return pack(fmt.Appendf(nil, "data:%s\n\n", data), asked.packed), len(patch) == 0
 	}))
 	return made.(func() ([]byte, bool))()

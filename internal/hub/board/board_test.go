@@ -36,6 +36,7 @@ func TestThePageNeedsOnlyItsOwnFiles(t *testing.T) {
 		}
 	}
 	visit("/")
+	visit("/crew.html")
 	visit("/vendor/LICENSES.txt")
 	err := fs.WalkDir(files, "page", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !seen[strings.TrimSuffix(strings.TrimPrefix(name, "page"), "index.html")] {

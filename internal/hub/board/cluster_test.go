@@ -196,7 +196,7 @@ func longCut(r *rig) {
 	})
 	b.click("nav a", "Briefing")
 	b.sees(".briefing", "Reported late, and not dismissed (1)", "children inside")
-	b.click(".briefing a", "Heron School")
+	b.click(".briefing a[href^='#/event/']", "Heron School")
 	b.sees("#view", "Reported late", "children inside")
 	b.click(".heading button", "Dismiss")
 	b.click("#question button", "Dismiss")

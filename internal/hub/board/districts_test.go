@@ -28,7 +28,7 @@ func districts(r *rig) {
 	b.sees(".event", "Heron School")
 	b.until("!$('#view').innerText.includes('Pelican') && $('#past').hidden")
 	b.screenshot("district.png")
-	b.click("#view a", "Its calls")
+	b.click("#heading a", "Its calls")
 	b.sees("#view", "in Lower <Bayou>", "12 Elm Street")
 	b.until("!$('#view').innerText.includes('Oak Avenue')")
 	b.visit("#/district/low")
@@ -40,16 +40,17 @@ func districts(r *rig) {
 	b.sees("#toast", "is assigned")
 	b.click("#view a", "its district")
 	b.sees(".event", "Engine 4")
-	b.click("#view a", "Its briefing")
+	b.click("#heading a", "Its briefing")
 	b.sees(".briefing", "Briefing for Lower <Bayou>", "1 open in Lower <Bayou>", "Heron School", "Engine 4")
 	b.until("!$('.briefing').innerText.includes('Pelican')")
 
 	r.links[south].Set(netem.Shape{Cut: true})
 	b.click("nav a", "Districts")
+	b.sees("#view .warning", "no call can come: Lower <Bayou>")
 	b.sees("tbody tr:first-child", "Lower <Bayou>", "Silent", "last known")
 	b.screenshot("districts.png")
 	b.click("nav a", "Briefing")
-	b.sees(".briefing", "Districts (2)", "Silent")
+	b.sees(".briefing", "Districts (2)", "1 district silent, from which no call can come: Lower <Bayou>")
 }
 
 // A token that is limited to one district has a whole board of it, through a failover and a cut link.
@@ -78,7 +79,7 @@ func parish(r *rig) {
 	b.sees("#calls-count", "No open calls · 1 acknowledged")
 	r.links[south].Set(netem.Shape{Cut: true})
 	b.click("nav a", "Live")
-	b.sees("#view", "Silent")
+	b.sees("#heading", "Silent")
 	b.sees("#missing", "The <south> school")
 	b.click(".last-known a", "Heron School")
 	b.click(".heading button", "Resolve")

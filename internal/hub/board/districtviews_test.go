@@ -71,7 +71,7 @@ func announcementsOfADistrict(r *rig) {
 	rule(`{"by": "Downstream", "action": "mark-false", "events": [%q]}`, ids["Oyster"])
 	region.visit("#/district/low")
 	for _, b := range []*tab{region, parish} {
-		b.sees("#view", "Its briefing")
+		b.sees("#heading", "Its briefing")
 		b.until("!$('#view').innerText.includes('Oyster') && $('#changes').innerText.includes('Downstream') && !$('#changes').innerText.includes('Upstream')")
 	}
 }
@@ -104,6 +104,7 @@ func filesOfADistrict(r *rig) {
 		"geometry": {"type": "Polygon", "coordinates": [[[-91, 29], [-89, 29], [-89, 30], [-91, 30], [-91, 29]]]}}]}`
 	r.call(http.MethodPut, "/v1/rules/districts?by=ops", marsh, new(any))
 	b.click("nav a", "Districts")
+	b.click("#view .tabs a", "Silent")
 	b.sees("tbody tr:first-child", "Marsh", "it has none", "unknown")
 }
 

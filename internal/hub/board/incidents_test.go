@@ -116,7 +116,7 @@ func TestEveryPageOfIncidentsCanBeRead(t *testing.T) {
 	b := openAt(t, serve(t, http.HandlerFunc(shortPages)).URL, apitest.CommanderToken)
 	b.sees(".card.pinned", "12 pinned incidents")
 	b.click("nav a", "Briefing")
-	b.sees(".briefing", "no longer ranked (12)")
+	b.sees(".briefing", "Open incidents: 37, of which 12 pinned or taken up", "2 more not shown")
 	b.click("nav a", "Incidents")
 	for _, last := range []string{"Breach", "E-8 ", "E-18 "} {
 		b.sees("#view", "10 of 37 incidents", last)

@@ -252,41 +252,6 @@ func TestAPhotoIsFetchedInFullAndHidden(t *testing.T) {
 	wall.until("$('.photo:not([hidden])')")
 }
 
-func TestABriefingLeavesNothingOut(t *testing.T) {
-	t.Parallel()
-	t.Run("commander", func(t *testing.T) { checkBriefing(t, apitest.CommanderToken, "Came and went", "briefing.pdf") })
-	t.Run("viewer", func(t *testing.T) { checkBriefing(t, apitest.ViewerToken, "came and went", "briefing-viewer.pdf") })
-}
-
-func checkBriefing(t *testing.T, token, goneTitle, file string) {
-	t.Parallel()
-	h := apitest.New(t, 400)
-	for after, missing := range []int{0, 0, 300} {
-		e := h.Next(int64(after), missing)
-		for i := range e.Ranking.Events {
-			event := &e.Ranking.Events[i]
-			event.Title += strings.Repeat(" and beyond", i%8)
-			if after == 1 && i >= 12 {
-				event.ID, event.Title = fmt.Sprint("E-", 100+i), goneTitle
-			}
-			if after == 2 {
-				e.Ranking.Changes = append(e.Ranking.Changes, ranking.Change{
-					Seq: uint64(i + 1), Epoch: e.Ranking.Epoch, Type: ranking.Merge, From: []string{event.ID, fmt.Sprint("E-", 200+i)}, To: []string{event.ID},
-				})
-			}
-		}
-		e.State.Catalog.LastID, e.State.Catalog.Merged = 300, map[catalog.ID]catalog.ID{112: 13}
-		e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "more", Score: 9}}
-		apitest.Enrich(&e.Ranking)
-		h.Publish(e)
-	}
-	b := open(t, h, token)
-	b.visit("#/briefing")
-	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 "+goneTitle, "Merged into E-13",
-		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "other groups, at most (score 9)", "flood 9,400 (3,300)", "37 dispute it")
-	b.keep(file, run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
-}
-
 func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {
 	t.Parallel()
 	h := storm(t, 1)

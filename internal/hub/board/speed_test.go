@@ -57,10 +57,10 @@ func BenchmarkPagesOfARegion(b *testing.B) {
 	b.Log("the first ranking shows after", time.Since(began))
 	board.sees("body", "reported late")
 	b.Log("the late events show after", time.Since(began))
-	pages := []string{"districts", "district/d7", "calls", "incidents", "incidents/district=d7", "event/", "find/q=heron", "epoch", "briefing", "briefing/=d7", "rulings", "status", "live"}
+	pages := []string{"districts", "district/d7", "scenes", "calls", "incidents", "incidents/district=d7", "event/", "find/q=heron", "epoch", "briefing", "briefing/=d7", "rulings", "status", "live"}
 	times := map[string][]visitTime{}
 	for round := range 5 {
-		time.Sleep(10 * time.Second) // A commander reads Live.
+		time.Sleep(6 * time.Second) // A commander reads Live.
 		for _, page := range pages {
 			hash := "#/" + page
 			if page == "event/" {

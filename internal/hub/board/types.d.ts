@@ -16,7 +16,7 @@ interface Description {
   names?: string[];
 }
 
-interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; open_calls?: number; possible_pleas?: number; border?: [number, number][][]; top?: Pointer }
+interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; kinds?: Record<string, number>; scenes?: SceneCounts; open_calls?: number; possible_pleas?: number; border?: [number, number][][]; top?: Pointer }
 interface Pointer { id: string; title: string; score: number }
 interface Placement { rank: number; rank_in?: string; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
@@ -52,6 +52,10 @@ interface Backlog { epochs: number; cloudlets: { id: string; reports: number; mi
 interface Limited { id: string; reports: number }
 interface Lateness { epoch: number; ends_at: string; change: number; announced_at: string; shown_live: boolean }
 interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
+interface GraveScene { id: string; title: string; text: string; location: Position | null; at_cloudlet?: boolean; district?: string; urgency: number; reasons: string[]; received: string; report?: string }
+interface Gravest { scenes: GraveScene[]; districts: string[]; unowned: number; news: number; partial: boolean; district?: string }
+interface Turnover { opened: number; closed: number; partial?: boolean }
+interface LateEvents { events: LateEvent[]; total: number }
 interface WhyNot { reason: string; into?: string; ruling?: number; action?: string; by?: string; cloudlets?: string[]; last_score?: number }
 interface ShiftEvent extends Description { id: string; first_epoch: number; last_epoch: number; best_rank: number; most_reporters: number; why_not?: WhyNot }
 
@@ -137,6 +141,13 @@ interface Pulse {
   hidings: number;
   handlings: number;
   districts: number;
+  operation?: string;
+  gravest?: Omit<Gravest, "unowned"> | null;
+  /** It counts the scenes that nobody has. */
+  unowned?: number;
+  latest?: { epoch: number } | null;
+  /** The sites that have a link, and have stopped getting reports. */
+  idle?: Silence[];
   /** It changes with any of the most urgent calls. */
   urgent: number;
   links: { silences: Silence[]; limited: Limited[]; unlinked?: string[] | null; backlog: Backlog };
@@ -182,13 +193,21 @@ interface Shown {
   nodes: Node[];
   /** What comes before the nodes, or beside them on a wall, which cannot scroll, or before the map on a phone. */
   lead?: Node;
+  /** What stands above the ranking, in the room that its first three events leave. */
+  before?: Node[];
+  /** What stands above the gravest scenes. */
+  heading?: Node;
+  /** A district's gravest scenes. Live has those of the stream. */
+  gravest?: Gravest;
+  /** It is told when the page has been printed. */
+  onPrint?: () => void;
   /** The address of what is shown, if it is not the one asked for. */
   hash?: string;
   /** The ranking that the header, the map and the panels describe, if not the latest. */
   ranking?: Ranking;
   changes?: Change[];
-  /** The districts that the map shades. */
-  silent?: string[];
+  /** How deeply the map shades each district, from 0 to 1. It then shows no events. */
+  need?: Map<string, number>;
   /** Whether the calls fill more than a page, so that new ones may come faster than anyone reads. */
   long?: boolean;
   /** Gives the nodes for paper, if the screen has only a part of them. */

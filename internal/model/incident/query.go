@@ -135,7 +135,7 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 	firstEvents := func(ids []string) []bool {
 		named := make([]bool, len(b.events))
 		for _, id := range ids {
-			if n, known := b.lookUp(id); known && b.events[n].next == alone {
+			if n, known := b.lookUp(id); known && b.events[n].status != 0 && b.told.PresentID(id) == id {
 				named[n] = true
 			} else if in, found := b.find(id, worked); found && in.ID == id {
 				named[b.number(in.Events[0])] = true

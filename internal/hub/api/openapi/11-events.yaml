@@ -22,6 +22,17 @@
           content: {application/json: {schema: {type: object, required: [events, total], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/Found"}}}}}}
         "304": *unchanged
         default: *error
+  /v1/turnover:
+    get:
+      summary: How many calls began, and how many were closed, since a time
+      x-role: viewer
+      parameters: [{name: since, in: query, description: By default the start., schema: {type: string, format: date-time}, example: "2027-01-05T06:00:00Z"}, {name: district, in: query, description: Only those whose home it is., schema: {type: string}}]
+      responses:
+        "200":
+          description: A call that is open again does not count as closed.
+          content: {application/json: {schema: {type: object, required: [opened, closed], properties: {opened: *integer, closed: *integer, partial: {type: boolean, description: There while the node is still sorting its calls.}}}}}
+        "304": *unchanged
+        default: *error
   /v1/late:
     get:
       summary: The events that were announced as late, until a commander dismisses or closes them

@@ -1,19 +1,22 @@
 // The board's state, and which view it shows.
 
+import { Alarm } from "./alarm.js";
 import { briefingView } from "./briefing.js";
 import { callsView } from "./calls.js";
 import { districtView, districtsView } from "./districts.js";
 import { byId, make, present, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
 import { findView } from "./find.js";
+import { showGravest } from "./gravest.js";
 import { showHeader } from "./header.js";
 import { Hub, Refusal, isFinal, longDeadlineMs } from "./hub.js";
 import { fetchNewest, incidentsView } from "./incidents.js";
+import { fetchLate } from "./late.js";
 import { EventMap } from "./map.js";
 import { showPanels } from "./panels.js";
 import { Photos } from "./photos.js";
 import { fileReport, reportView } from "./pinned.js";
-import { liveView, pastView } from "./ranking.js";
+import { keepLeadersInSight, liveView, pastView } from "./ranking.js";
 import { rulingsView } from "./rulings.js";
 import { scenesView } from "./scenes.js";
 import { statusView } from "./status.js";
@@ -29,7 +32,8 @@ const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px
 const tickMs = 250;
 // How often the late events, the lengths of silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
-const changeBetweenRankings = ["status", "event", "scenes", "calls", "find", "districts"];
+const changeBetweenRankings = ["status", "event", "scenes", "calls", "find", "districts", "district"];
+const shiftMs = 12 * 3600_000;
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {
@@ -38,8 +42,8 @@ function markEntry() {
 }
 
 /** @param {Shown} shown */
-function wordsOf({ lead, nodes }) {
-  return [lead, ...nodes].map((node) => node?.textContent).join();
+function wordsOf({ lead, before = [], nodes }) {
+  return [lead, ...before, ...nodes].map((node) => node?.textContent).join();
 }
 
 /** @param {string} [district] */
@@ -56,8 +60,9 @@ export class Board {
   geography = { cloudlets: [], places: [], names: {}, basemap: false };
   /** @type {District[]} for their names and borders, as of the last change of rules */
   districts = [];
-  /** @type {Change[]} */
+  /** @type {Change[]} those from the epoch #changesFrom on */
   changes = [];
+  #changesFrom = Infinity;
   /** @type {Silence[]} */
   silences = [];
   /** @type {string[] | undefined} the cloudlets without a link, if the leading hub can be asked */
@@ -66,8 +71,9 @@ export class Board {
   limited = [];
   /** @type {Backlog} */
   backlog = { epochs: 0, cloudlets: [] };
-  /** @type {LateEvent[]} */
+  /** @type {LateEvent[]} the first of lateTotal */
   late = [];
+  lateTotal = 0;
   /** @type {Incidents} the open ones that were last ranked */
   incidents = { incidents: [], total: 0 };
   /** How many rulings this board has learnt of. */
@@ -93,6 +99,8 @@ export class Board {
   /** The ruling made here that the view has yet to show. */
   #ownRuling = 0;
   #failed = false;
+  #linksShown = "";
+  #gravestPinned = "";
   #newCalls = false;
   #showingCalls = false;
   #fetching = 0;
@@ -114,12 +122,13 @@ export class Board {
     this.hub = new Hub(token);
     this.photos = new Photos(this);
     this.map = new EventMap(this.hub);
+    this.alarm = new Alarm(() => this.#showGravest(true));
     setInterval(() => this.#tick(), tickMs);
     byId("renew").onclick = () => this.show();
     byId("file-report").onclick = () => fileReport(this);
     leadApart.onchange = () => this.#renew();
     onbeforeprint = () => this.#shown.printed && refill(byId("view"), this.#shown.printed());
-    onafterprint = () => this.#shown.printed && refill(byId("view"), this.#shown.nodes);
+    onafterprint = () => (this.#shown.printed ? refill(byId("view"), this.#shown.nodes) : this.#shown.onPrint?.());
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
     this.hub.follow({ status: (s) => this.#heard(s), ranking: (r) => this.#ranked(r), lost: () => (this.lost = true), refused });
@@ -133,6 +142,12 @@ export class Board {
   /** For how long the view has waited for newer data. */
   get behindMs() {
     return Date.now() - (this.#dueSince ?? Infinity);
+  }
+
+  /** The gravest scenes that nobody has, if the page on show lists any. */
+  get gravest() {
+    const { gravest, unowned = 0 } = this.status ?? {};
+    return this.#shown.gravest ?? (document.body.dataset.view === "live" && gravest ? { ...gravest, unowned } : undefined);
   }
 
   get mayRule() {
@@ -201,11 +216,25 @@ export class Board {
     return this.hub.get(`${rankingsOf(district)}/latest`);
   }
 
-  /** @param {number} seq */
-  async changesAfter(seq) {
+  /**
+   * Gives at least the announcements that were made from one epoch to another.
+   * @param {number} since
+   * @param {number} until
+   */
+  async changesOf(since, until) {
+    return since >= this.#changesFrom ? this.changes : this.#fetchChanges(`since=${Math.max(since, 0)}&until=${until}`);
+  }
+
+  /** @param {string} query */
+  async #fetchChanges(query) {
     /** @type {{changes: Change[]}} */
-    const { changes } = await this.hub.get(`/v1/changes?after=${seq}`);
+    const { changes } = await this.hub.get("/v1/changes?" + query);
     return changes;
+  }
+
+  /** The epochs of a shift. */
+  get shift() {
+    return Math.ceil(shiftMs / (this.status?.epoch_ms ?? 1));
   }
 
   async navigate() {
@@ -257,6 +286,7 @@ export class Board {
     // The address changes before its event comes, and must not be put back meanwhile.
     if (turn < this.#drawn || address !== location.hash) return;
     [this.#drawn, this.#dueSince] = [turn, turn === this.#showing ? undefined : Date.now()];
+    if (shown.gravest?.district) this.alarm.take(shown.gravest.district, shown.gravest.scenes, this.now);
     const inUse = isOnShow() && this.#mustWait(turn);
     this.#held = inUse;
     byId("held").hidden = !inUse || wordsOf(shown) === wordsOf(this.#shown);
@@ -287,26 +317,47 @@ export class Board {
     document.body.dataset.view = name;
     byId("view").dataset.hash = location.hash;
     for (const a of document.querySelectorAll("nav a")) a.ariaCurrent = a.getAttribute("href") === "#/" + wanted ? "page" : null;
-    refill(byId("view"), present([!leadApart.matches && shown.lead, ...shown.nodes]));
+    const before = present([...(shown.before ?? []), !leadApart.matches && shown.lead]);
+    refill(byId("heading"), present([shown.heading]));
+    refill(byId("view"), present([before.length > 0 && make("div", "before", ...before), ...shown.nodes]));
+    this.alarm.leave(shown.gravest?.district);
+    this.#showGravest(true);
     refill(byId("beside"), present([leadApart.matches && shown.lead]));
     this.photos.sweep();
     showTimeline(this, name, shown.timeline);
     showHeader(this, shown.ranking);
+    keepLeadersInSight();
     this.#showBeside();
     if (this.#toScroll !== undefined) scrollTo(0, this.#toScroll);
     this.#toScroll = undefined;
   }
 
   #tick() {
-    this.#steadiness.through(() => showHeader(this, this.#shown.ranking));
+    this.#steadiness.through(() => {
+      showHeader(this, this.#shown.ranking);
+      this.#showGravest();
+      keepLeadersInSight();
+    });
+    this.alarm.tick();
     if (!this.#held || this.#mustWait(this.#showing + 1)) return;
     this.#held = false;
     this.#renew();
   }
 
+  /** Its rows hold still under a pointer, as a view's do, but the alarm does not wait. */
+  #showGravest(atOnce = false) {
+    if (!atOnce && (this.#steadiness.pressed || this.#steadiness.holds(false))) return;
+    showGravest(this, this.gravest);
+    const pinned = this.#gravestPinned;
+    this.#gravestPinned = String(this.gravest?.scenes.map((s) => s.id));
+    if (!atOnce && pinned !== this.#gravestPinned) this.map.show(this, this.#shown);
+  }
+
   /** @param {Pulse} status */
   #heard(status) {
     const { status: before, lost: wasLost } = this;
+    // A new operation has none of the last one's rankings, calls or rulings.
+    if (before && (before.operation ?? "") !== (status.operation ?? "")) return location.reload();
     this.status = status;
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;
@@ -315,7 +366,8 @@ export class Board {
     byId("districts-link").hidden = !status.districts;
     byId("rulings-link").hidden = !this.mayRule;
     byId("file-report").hidden = status.holder.role !== "responder" && !this.mayRule;
-    this.#takeLinks(status.links);
+    this.#takeLinks(status);
+    if (status.gravest) this.alarm.take("", status.gravest.scenes, this.now);
     if (!before) this.#fetchContext();
     else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
     else if (status.handlings !== before.handlings) this.#fetchIncidents();
@@ -374,24 +426,25 @@ export class Board {
     const { latest, changes: known } = this;
     const bringsOwnRuling = this.#ownRuling > 0 && this.#ownRuling <= (this.status?.rulings ?? 0);
     const turn = ++this.#fetching;
+    const since = Math.min(this.#changesFrom, Math.max((this.status?.latest?.epoch ?? 0) - this.shift, 0));
     try {
-      /** @type {[Geography, Change[], {events: LateEvent[]}, Incidents, Ranking | undefined]} */
-      const [geography, changes, { events: late }, incidents, previous] = await Promise.all([
+      /** @type {[Geography, Change[], LateEvents, Incidents, Ranking | undefined]} */
+      const [geography, changes, { events: late, total: lateTotal }, incidents, previous] = await Promise.all([
         this.hub.get("/v1/map"),
-        this.changesAfter(known.at(-1)?.seq ?? 0),
-        this.hub.get("/v1/late"),
+        this.#fetchChanges(known.length > 0 ? `after=${known.at(-1)?.seq}` : `since=${since}`),
+        fetchLate(this),
         fetchNewest(this),
         this.previous ?? (latest && this.rankingOf(latest.epoch - 1)),
       ]);
       // A restore may have taken back announcements that this board knows.
-      const all = changes.some((c) => c.type === "restore") ? await this.changesAfter(0) : [...known, ...changes];
+      const all = changes.some((c) => c.type === "restore") ? await this.#fetchChanges(`since=${since}`) : [...known, ...changes];
       const mayBeRedrawn = this.districts.length === 0 || changes.some((c) => c.type === "rules" || c.type === "restore");
       /** @type {{districts: District[]}} */
       const { districts } = mayBeRedrawn && this.status?.districts ? await this.hub.get("/v1/districts?borders") : this;
       if (turn < this.#fetched) return;
-      this.#fetched = turn;
+      [this.#fetched, this.#changesFrom] = [turn, since];
       learnNames(geography.names, districts);
-      Object.assign(this, { geography, districts, late, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
+      Object.assign(this, { geography, districts, late, lateTotal, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;
     }
@@ -402,23 +455,32 @@ export class Board {
 
   #again() {
     const { view = "" } = document.body.dataset;
-    // Texts and photos of late events come in between rankings.
-    if (this.#failed || (view === "live" && this.late.length > 0)) {
+    if (this.#failed) {
       this.#failed = false;
       this.#fetchContext();
-    } else if (changeBetweenRankings.includes(view)) this.#renewInTurn();
-    const showsDurations = this.silences.length > 0 || this.latest?.complete === false;
+    } else if (view === "live" && this.late.length > 0) this.#inTurn("late", () => this.#fetchLate());
+    else if (changeBetweenRankings.includes(view)) this.#renewInTurn();
+    const showsDurations = this.silences.length > 0 || !!this.status?.idle?.length || this.latest?.complete === false;
     if (!showsDurations || this.#steadiness.pressed) return;
     showPanels(this, this.#shown);
     this.map.drawBackdrop();
   }
 
-  /** @param {Pulse["links"]} links */
-  #takeLinks(links) {
-    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.unlinked, this.limited, this.backlog]);
-    const before = summary();
+  /** The texts and photos of late events come in between rankings. */
+  async #fetchLate() {
+    const turn = this.#fetching;
+    const late = await fetchLate(this).catch(() => undefined);
+    if (!late || turn !== this.#fetching || JSON.stringify(late.events) === JSON.stringify(this.late)) return;
+    [this.late, this.lateTotal] = [late.events, late.total];
+    this.#renewInTurn();
+  }
+
+  /** @param {Pulse} status */
+  #takeLinks({ links, idle }) {
     Object.assign(this, links, { unlinked: links.unlinked ?? undefined });
-    if (summary() === before || this.#drawn === 0) return;
+    const before = this.#linksShown;
+    this.#linksShown = JSON.stringify([this.silences.map((s) => s.id), this.unlinked, this.limited, this.backlog, idle]);
+    if (this.#linksShown === before || this.#drawn === 0) return;
     if (document.body.dataset.view === "calls") this.#renew();
     else this.#showBeside();
   }
@@ -462,6 +524,6 @@ export class Board {
   async save(path, download) {
     const href = URL.createObjectURL(await (await this.hub.fetch(path, { deadlineMs: longDeadlineMs })).blob());
     Object.assign(make("a", ""), { href, download }).click();
-    URL.revokeObjectURL(href);
+    setTimeout(() => URL.revokeObjectURL(href), longDeadlineMs); // A phone first asks its user, and only then reads the file.
   }
 }

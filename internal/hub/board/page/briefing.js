@@ -1,162 +1,319 @@
-// A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
+// A briefing of two pages: where lives are at stake, the ranking, and what has changed since the last briefing.
 
-import { callsOf, changesOf, fetchDistricts, overview } from "./districts.js";
-import { eventLink, isolated, joined, make, present, table } from "./dom.js";
-import { chargeOf, fetchIncidents, incidentsBriefing } from "./incidents.js";
-import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
+import { addressOf, callsOf, changesOf, fetchDistricts, isSilent, overview, worstFirst } from "./districts.js";
+import { eventLink, isolated, link, make, present } from "./dom.js";
+import { reasonsOf, scenesAddress } from "./gravest.js";
+import { chargeOf, fetchIncidents, scopeOf, standing, withOwnRanks } from "./incidents.js";
+import { fetchLate } from "./late.js";
+import { byLifeline } from "./lifelines.js";
+import { byUrgency, changeLines, groupName, idleSites, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
+import { lasting } from "./session.js";
+import { fit } from "./sheet.js";
 import { nearest, publishedEpochs } from "./timeline.js";
 import { weightsInWords } from "./weights.js";
-import { arrears, clock, cloudletName, count, coverage, disputes, districtName, namesItsPlace, position, reason, whyNot } from "./words.js";
+import { arrears, clock, cloudletName, count, coverage, disputes, districtName, duration, firstFew, position, reason, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
+/** @typedef {import("./sheet.js").Section} Section */
 
-const shiftMs = 12 * 3600_000;
 // The most epochs that the hub sums up at once, less some that may come out meanwhile.
 const mostEpochs = 2000;
+// No section but the ranking has more rows, and no paragraph more names.
+const mostRows = 15;
+const mostScenes = 10;
+const mostNames = 6;
+const printedKey = "crest-briefed-";
+
+/**
+ * Gives the epochs of the last two briefings that this browser has printed, the later first.
+ * @param {string} district
+ */
+const printedEpochs = (district) => (lasting[printedKey + district] ?? "").split(",").filter(Boolean).map(Number);
 
 /**
  * @param {Board} board
- * @param {string} argument the epoch to compare with, by default that of a shift ago, and after "=" any district
+ * @param {string} argument the epoch to compare with, by default that of the last briefing or else of a shift ago, and after "=" any district
  * @returns {Promise<Shown>}
  */
 export async function briefingView(board, argument) {
   const [wanted, given] = argument.split("=");
   const encoded = given || (board.home ?? "");
-  const [{ status }, district] = [board, decodeURIComponent(encoded)];
-  if (!board.latest || !status) return liveView(board);
-  const latest = district ? await board.latestOf(district) : board.latest;
-  const name = district && ` for ${districtName(district)}`;
-  const { districts } = status.districts ? await fetchDistricts(board) : { districts: [] };
-  const own = districts.length > 1 && districts.find((d) => d.id === district);
-  const lateEvents = board.late.filter((e) => !district || e.district === district);
+  const [{ status, latest: live }, district] = [board, decodeURIComponent(encoded)];
+  if (!live || !status) return liveView(board);
   const epochs = (await publishedEpochs(board)).slice(-mostEpochs);
-  const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(shiftMs / status.epoch_ms)) ?? latest.epoch;
-  /** @type {[Ranking | undefined, Change[], {events: ShiftEvent[]}]} */
-  const [then = latest, all, { events }] = await Promise.all([board.rankingOf(epoch, district), board.changesAfter(0), board.hub.get(`/v1/events?since=${epoch}&district=${encoded}`)]);
+  const printed = printedEpochs(district).find((e) => e < live.epoch);
+  const epoch = nearest(epochs, wanted ? Number(wanted) : (printed ?? live.epoch - board.shift)) ?? live.epoch;
+  const facts = await fetchFacts(board, live, district, epoch);
+  const { latest, then, districts } = facts;
   const since = clock(Date.parse(then.ends_at), Date.parse(latest.ends_at));
+  const known = [...latest.events, ...then.events, ...facts.left.events, ...facts.late.events];
   // A late announcement names a past epoch, so it is placed by its number.
-  const first = all.findIndex((c) => c.epoch > epoch);
-  const ofShift = [...latest.events, ...events, ...lateEvents];
-  const changes = first < 0 ? [] : worthTelling(district ? changesOf(all.slice(first), district) : all.slice(first), ofShift);
-  const listed = [...latest.events, ...(latest.last_known ?? []), ...lateEvents.filter((e) => !e.shown_live)];
-  const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
-  const [incidents, { incidents: closed }] = await Promise.all([incidentsBriefing(board, district), fetchIncidents(board, { district, ranked: "top", status: "closed" })]);
-  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  const first = facts.changes.findIndex((c) => c.epoch > epoch);
+  const recent = first < 0 ? [] : facts.changes.slice(first);
+  const changes = worthTelling(district ? changesOf(recent, district) : recent, known);
 
-  const sheet = make("article", "card briefing",
-    make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing${name} as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
-    make("p", "hint", `${weightsInWords(status)}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
-      `Times are in ${zone}. These are reports from the public, and unverified unless marked.`),
-    // The header keeps this count current.
-    make("p", "warning", make("strong", "", "Life-safety calls: "), !!own && callsOf(own, ` in ${districtName(district)}`) + ". ",
-      !!district && districts.length > 1 && "In all districts: ", Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
-    ...warnings(board, latest, changes),
-    ...late(board, lateEvents),
-    lateEvents.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
-    latest.events.length === 0 ? make("p", "", "No events are ranked.")
-      : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest, closed.find((i) => i.id === e.id)))),
-    ...lastKnown(board, latest),
-    ...(!district && districts.length > 0 ? [make("h3", "", `Districts (${districts.length})`), overview(districts)] : []),
-    ...totals(latest),
-    make("h3", "", `No longer ranked (${gone.length})`),
-    gone.length === 0 ? make("p", "", "None.") : table(["#Best", "Ranked", "Event", "Why not now", "#Most reporters"], gone.map((e) => goneRow(board, e))),
-    ...incidents,
-    make("h3", "", `Announcements (${changes.length})`),
-    changes.length === 0 ? make("p", "", "None.") : make("ul", "lines", ...changeLines(board, changes, [...latest.events, ...events, ...board.late])),
-  );
-  return { nodes: [sheet], ranking: district ? latest : undefined, timeline: { label: "Changes since", epochs, epoch, suffix: encoded && "=" + encoded } };
+  const paragraphs = present([
+    make("p", "hint", `Changes are since ${epoch === printed ? "the last briefing printed here, of " : ""}${since} (${coverage(then).toLowerCase()}). ${weightsInWords(status)}. `,
+      `Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}. These are reports from the public, and unverified unless marked.`),
+    ...calls(board, facts, district, since),
+    ...warnings(board, facts, district, changes),
+  ]);
+  const sums = totals(latest);
+  const sections = fit(present([...paragraphs, sums]), present([
+    scenes(board, facts.scenes, district),
+    leaders(board, facts, district, since),
+    lifelines(latest, district ? [] : districts),
+    !district && districts.length > 0 && { title: `Districts (${districts.length}), the worst first`, ...overview(board, worstFirst(districts).slice(0, mostRows)), total: districts.length, least: 5, more: "#/districts" },
+    late(board, facts.late, district),
+    lastKnown(board, latest, district),
+    left(board, facts, district),
+    inHand(board, facts, district),
+    announcements(board, changes, known),
+  ]));
+  const title = `${status.drill ? "Exercise: b" : "B"}riefing${district && ` for ${districtName(district)}`} as of ${clock(Date.parse(latest.ends_at))}`;
+  const suffix = encoded && "=" + encoded;
+  return {
+    nodes: [make("article", "card briefing", make("h2", "", make("span", "", title), make("span", "stamp", coverage(latest))), ...paragraphs, ...sections, sums)],
+    ranking: district ? latest : undefined,
+    timeline: { label: "Changes since", epochs, epoch, suffix },
+    onPrint() {
+      lasting[printedKey + district] = String([...new Set([latest.epoch, ...printedEpochs(district)])].slice(0, 2));
+      location.replace(`#/briefing/${epoch}${suffix}`); // A second copy must cover the same time.
+    },
+  };
 }
 
 /**
  * @param {Board} board
- * @param {Ranking} ranking
- * @param {Change[]} changes
+ * @param {Ranking} live
+ * @param {string} district
+ * @param {number} epoch
  */
-function warnings(board, ranking, changes) {
-  /**
-   * @param {string} lead
-   * @param {(Node | string)[]} items
-   */
-  const warning = (lead, items) => items.length > 0 && make("p", "warning", make("strong", "", lead + ": "), ...joined(items, "; "), ".");
+async function fetchFacts(board, live, district, epoch) {
+  const [limit, scope] = [String(mostRows), scopeOf(board, district)];
+  /** @param {Record<string, string>} query */
+  const ask = (query) => new URLSearchParams({ district, ...query });
+  /** @type {[Ranking, Ranking | undefined, District[], ScenesPage, Turnover, Change[], LateEvents, {events: ShiftEvent[], total: number}, Incidents, Incidents, Incidents, Incidents]} */
+  const [latest, then = latest, districts, scenes, turnover, changes, late, left, ranked, pinned, taken, open] = await Promise.all([
+    district ? board.latestOf(district) : live,
+    board.rankingOf(epoch, district),
+    board.status?.districts ? fetchDistricts(board, district) : [],
+    board.hub.get(`/v1/scenes?${ask({ limit: String(mostScenes) })}`),
+    board.hub.get(`/v1/turnover?${ask({ since: new Date(board.endOf(epoch)).toISOString() })}`),
+    board.changesOf(epoch, live.epoch),
+    district && board.lateTotal > 0 ? fetchLate(board, district) : { events: board.late, total: board.lateTotal },
+    board.hub.get(`/v1/events?${ask({ since: String(epoch), left: "", limit })}`),
+    fetchIncidents(board, { district, ranked: "top", status: "all" }),
+    fetchIncidents(board, { district, pinned: "", limit }),
+    fetchIncidents(board, { ...scope, status: "assigned,on-scene", pinned: "false", limit }),
+    fetchIncidents(board, { ...scope, limit: "1" }),
+  ]);
+  const inHand = { incidents: await withOwnRanks(board, [...pinned.incidents, ...taken.incidents], district), total: pinned.total + taken.total };
+  return { latest, then, districts, scenes, turnover, changes, late, left, ranked: ranked.incidents, inHand, openIncidents: open.total };
+}
+
+/** @typedef {Awaited<ReturnType<typeof fetchFacts>>} Facts */
+
+/**
+ * @param {Board} board
+ * @param {Facts} facts
+ * @param {string} district
+ * @param {string} since
+ */
+function calls(board, { districts, scenes: { counts }, turnover }, district, since) {
+  const own = board.districts.length > 1 && districts.find((d) => d.id === district);
+  const waited = counts.waiting_since && Date.parse(counts.waiting_since);
+  const longest = !district && districts.find((d) => d.scenes?.waiting_since === counts.waiting_since);
   return [
-    warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
-    warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
-      (ranking.district ? ranking.missing : byUrgency(ranking.missing)).map((m) => `${cloudletName(m.id)} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
-    warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)])),
-    warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${cloudletName(l.id)} (${count(l.reports, "report")})`)),
-    warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
+    // The header keeps this count current.
+    make("p", "warning", make("strong", "", "Life-safety calls: "), !!own && callsOf(own, ` in ${districtName(district)}`) + ". In all districts: ", Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
+    make("p", "warning", make("strong", "", `Since ${since}: `), `${count(turnover.opened, "call")} opened, and ${turnover.closed.toLocaleString()} closed${turnover.partial ? ", as far as the hub has sorted them" : ""}. `,
+      !!waited && make("span", "", make("strong", "", "Longest wait without a team: "), `${duration(board.now - waited)}, since ${clock(waited, board.now)}`, !!longest && isolated(`, in ${longest.name}`), ".")),
   ];
 }
 
 /**
  * @param {Board} board
- * @param {LateEvent[]} all
+ * @param {Facts} facts
+ * @param {string} district
+ * @param {Change[]} changes
  */
-function late(board, all) {
-  const unseen = all.filter((e) => !e.shown_live);
-  if (unseen.length === 0) return [];
-  const rows = unseen.map((e) => [
-    clock(Date.parse(e.ends_at), board.now),
-    make("div", "", name(board, e), ...e.samples.slice(0, 2).map((s) => make("p", "quote", "“", isolated(s.text), "”")),
-      make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url)))),
-    e.location ? position(e.location) : "unknown", e.score.toLocaleString(), e.reporters.toLocaleString(),
+function warnings(board, { latest, districts }, district, changes) {
+  /**
+   * @template T
+   * @param {string} lead
+   * @param {T[]} items
+   * @param {(item: T) => Node | string} name
+   */
+  const warning = (lead, items, name) => items.length > 0 && make("p", "warning", make("strong", "", lead + ": "), ...firstFew(items, mostNames, name, "; "), ".");
+  const missing = latest.district ? latest.missing : byUrgency(latest.missing);
+  const places = new Map(missing.map((m, i) => [m.id, i]));
+  const lastLost = (/** @type {District} */ d) => Math.max(-1, ...d.missing.map((id) => places.get(id) ?? -1));
+  const dark = districts.filter(isSilent).sort((a, b) => lastLost(a) - lastLost(b));
+  const idle = idleSites(board, district);
+  return [
+    warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").toReversed(), (c) => c.note ?? ""),
+    warning(`${count(dark.length, "district")} silent, from which no call can come`, dark, (d) => {
+      const last = missing[lastLost(d)];
+      return make("span", "", link(addressOf(d.id), isolated(d.name)), ` (${last ? silence(board, last, latest) : "no cloudlet"})`);
+    }),
+    warning(`${count(missing.length, "cloudlet")} missing, so events near them may rank too low`, missing,
+      (m) => `${cloudletName(m.id)} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, latest)})`),
+    warning(`${count(idle.length, "site")} linked, but without reports`, idle, (s) => `${cloudletName(s.id)} (${duration(board.now - Date.parse(s.since))})`),
+    warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)]), String),
+    warning("Many senders count as one at", board.limited, (l) => `${cloudletName(l.id)} (${count(l.reports, "report")})`),
+    warning("As heavy as a ranked event, but not told apart", latest.unresolved ?? [], (g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`)),
+  ];
+}
+
+/**
+ * @param {Board} board
+ * @param {ScenesPage} page
+ * @param {string} district
+ * @returns {Section}
+ */
+function scenes(board, { scenes: gravest, counts, partial }, district) {
+  const withDistrict = !district && board.districts.length > 1;
+  return {
+    title: counts.scenes === 0 && !partial ? "Scenes" : `The gravest of ${count(counts.scenes, "scene")}, of which ${counts.unowned.toLocaleString()} ${counts.unowned === 1 ? "has" : "have"} no team${partial ? "; the hub may lack some" : ""}`,
+    headings: present(["Scene", "What", withDistrict && "District", "#Waited", "Who has it"]),
+    rows: gravest.map((s) => [
+      link("#/scenes/" + s.id, isolated(s.title)), make("span", "", reasonsOf(s), s.text !== s.title && make("span", "hint", " “", isolated(s.text), "”")),
+      ...(withDistrict ? [isolated(districtName(s.district ?? ""))] : []), duration(board.now - Date.parse(s.received)),
+      s.owner ? isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && "has news"]).join(", ")) : make("strong", "", "Nobody"),
+    ]),
+    total: counts.scenes, least: 8, more: scenesAddress({ district }), ifNone: "No call is open in any scene.",
+  };
+}
+
+/** @param {string} district */
+const pageOf = (district) => (district ? addressOf(district) : "#/");
+
+/**
+ * @param {Board} board
+ * @param {{id: string, title: string, disputed?: number, reporters?: number}} e
+ */
+const name = (board, e) => make("span", "", `${e.id} `, ...waitingMarks(board, e.id), disputes(e), make("strong", "", eventLink(e.id, isolated(e.title))));
+
+/** @param {{location: Position | null}} e */
+const where = ({ location }) => (location ? position(location) : "unknown");
+
+/**
+ * @param {Board} board
+ * @param {Facts} facts
+ * @param {string} district
+ * @param {string} since
+ * @returns {Section}
+ */
+function leaders(board, { latest, then, ranked }, district, since) {
+  // Counts from different cloudlets say nothing of growth.
+  const alike = then.producers.map((p) => p.id).join() === latest.producers.map((p) => p.id).join();
+  const rows = latest.events.map((e) => {
+    const before = then.events.find((old) => old.id === e.id);
+    return [
+      String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "new"),
+      name(board, e), chargeOf(ranked.find((i) => i.id === e.id)), where(e), e.reporters.toLocaleString(),
+      before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
+    ];
+  });
+  return { title: "The ranking", headings: ["#Rank", "Change", "Event", "Who has it", "Position", "#Reporters", `#Since ${since}`], rows, least: 10, more: pageOf(district), ifNone: "No events are ranked." };
+}
+
+/**
+ * Goes by the districts' rankings, or else by the events of one.
+ * @param {Ranking} ranking
+ * @param {District[]} districts
+ * @returns {Section}
+ */
+function lifelines(ranking, districts) {
+  const ofDistricts = districts.length > 0;
+  const things = ofDistricts
+    ? districts.map((d) => ({ kinds: d.kinds ?? {}, name: () => link(addressOf(d.id), isolated(d.name)) }))
+    : ranking.events.map((e) => ({ kinds: { [e.kind]: e.reporters }, name: () => eventLink(e.id, isolated(e.title)) }));
+  const rows = byLifeline(things, (thing) => thing.kinds).map(({ name, hit }) => [
+    make("strong", "", name), hit.length.toLocaleString(), hit.reduce((sum, h) => sum + h.reporters, 0).toLocaleString(),
+    make("span", "", ...(hit.length > 0 ? firstFew(hit, ofDistricts ? 3 : 1, (h) => make("span", "", h.thing.name(), ` (${h.reporters.toLocaleString()})`)) : ["no ranked event"])),
   ]);
-  return [make("h3", "", `Reported late, and not dismissed (${rows.length})`), table(["As of", "Event", "Position", "#Score", "#Reporters"], rows)];
+  return { title: `Lifelines, by ${ofDistricts ? "each district's" : "the"} ranked events`, headings: ["Lifeline", ofDistricts ? "#Districts" : "#Events", "#Reporters", "Worst"], rows, least: rows.length, more: "#/districts" };
+}
+
+/**
+ * @param {Board} board
+ * @param {LateEvents} late
+ * @param {string} district
+ * @returns {Section}
+ */
+function late(board, { events, total }, district) {
+  const unseen = events.filter((e) => !e.shown_live);
+  const rows = unseen.slice(0, mostRows).map((e) => [
+    clock(Date.parse(e.ends_at), board.now), make("span", "", name(board, e), ...e.samples.slice(0, 1).map((s) => make("span", "hint", " “", isolated(s.text), "”"))), where(e), e.reporters.toLocaleString(),
+  ]);
+  // The hub leaves out first those that the live ranking has shown.
+  const all = unseen.length < events.length ? unseen.length : total;
+  return { title: `Reported late, and not dismissed (${all.toLocaleString()})`, headings: ["As of", "Event", "Position", "#Reporters"], rows, total: all, least: 3, more: pageOf(district) };
 }
 
 /**
  * @param {Board} board
  * @param {Ranking} ranking
+ * @param {string} district
+ * @returns {Section}
  */
-function lastKnown(board, { last_known: events = [] }) {
-  const rows = events.map((e) => [
-    clock(Date.parse(e.ends_at), board.now), String(e.rank), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(), e.missing.map(cloudletName).join(", "),
+function lastKnown(board, { last_known: events = [] }, district) {
+  const rows = events.slice(0, mostRows).map((e) => [clock(Date.parse(e.ends_at), board.now), String(e.rank), name(board, e), where(e), e.reporters.toLocaleString()]);
+  return { title: `Last known at missing cloudlets (${events.length})`, headings: ["As of", "#Rank then", "Event", "Position", "#Reporters"], rows, total: events.length, least: 3, more: pageOf(district) };
+}
+
+/** @param {string} district */
+const incidentsAddress = (district) => `#/incidents/${new URLSearchParams(district ? { district } : {})}`;
+
+/**
+ * @param {Board} board
+ * @param {Facts} facts
+ * @param {string} district
+ * @returns {Section}
+ */
+function left(board, { left: { events, total }, latest, late }, district) {
+  const elsewhere = [...(latest.last_known ?? []), ...late.events.filter((e) => !e.shown_live)];
+  const rows = events.filter((e) => !elsewhere.some((other) => other.id === e.id)).map((e) => [
+    String(e.best_rank), clock(board.endOf(e.last_epoch), board.now), name(board, e), make("span", "", ...(e.why_not ? whyNot(e.why_not) : ["It is back."])), e.most_reporters.toLocaleString(),
   ]);
-  if (rows.length === 0) return [];
-  return [make("h3", "", `Last known at missing cloudlets (${rows.length})`), table(["As of", "#Rank then", "Event", "Position", "#Reporters", "Missing"], rows)];
+  const all = total - events.length + rows.length;
+  return { title: `No longer ranked (${all.toLocaleString()})`, headings: ["#Best", "Until", "Event", "Why not now", "#Reporters"], rows, total: all, least: 4, more: incidentsAddress(district), ifNone: all > 0 ? "The first are listed above." : "None." };
+}
+
+/**
+ * @param {Board} board
+ * @param {Facts} facts
+ * @param {string} district
+ * @returns {Section}
+ */
+function inHand(board, { inHand: { incidents, total }, openIncidents }, district) {
+  const rows = incidents.map((i) => [
+    eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(present([i.owner, i.ticket && `ticket ${i.ticket}`]).join(", ")),
+  ]);
+  return { title: `Open incidents: ${openIncidents.toLocaleString()}, of which ${total.toLocaleString()} pinned or taken up`, headings: ["What", "Ranking", "Status", "Who has it"], rows, total, least: 4, more: incidentsAddress(district), ifNone: "None is pinned or taken up." };
+}
+
+/**
+ * Lists what people have ruled before what crest has done by itself, and in each the newest first.
+ * @param {Board} board
+ * @param {Change[]} changes
+ * @param {{id: string, title: string}[]} events
+ * @returns {Section}
+ */
+function announcements(board, changes, events) {
+  const [ruled, others] = [changes.filter((c) => c.ruling), changes.filter((c) => !c.ruling)];
+  const unread = Math.max(others.length - mostRows, 0);
+  const lines = [...changeLines(board, ruled, events), ...changeLines(board, others.slice(unread), events)];
+  const total = lines.length + unread;
+  return { title: `Announcements (${total.toLocaleString()}), rulings first`, headings: ["At", "What"], rows: lines.map((line) => [...line.children]), total, least: 4, more: board.mayRule ? "#/rulings" : "#/epoch", ifNone: "None." };
 }
 
 /** @param {Ranking} ranking */
 function totals(ranking) {
-  const kinds = totalsByWeight(ranking).map(([kind, t]) => make("span", "", isolated(kind), ` ${t.reports.toLocaleString()} (${unplaced(t).toLocaleString()})`, !!t.closed && `, ${t.closed.toLocaleString()} closed`));
-  return kinds.length === 0 ? [] : [make("h3", "", "Reports by kind (and those in no ranked or closed event)"), make("p", "", ...joined(kinds, "; "), ".")];
-}
-
-/**
- * @param {Board} board
- * @param {Description & {id: string, disputed?: number, reporters?: number}} e
- */
-function name(board, e) {
-  const others = e.kinds?.slice(1) ?? [];
-  return make("span", "", `${e.id} `, make("strong", "", eventLink(e.id, isolated(e.title))),
-    ...present([!!e.place && !namesItsPlace(e) && make("span", "", ", near ", isolated(e.place)), others.length > 0 && isolated(`; also ${others.join(", ")}`)]),
-    " ", disputes(e), ...waitingMarks(board, e.id));
-}
-
-/**
- * @param {Board} board
- * @param {RankedEvent} e
- * @param {Ranking} then
- * @param {Ranking} now
- * @param {Incident} [closed] its incident, if that is closed
- */
-function row(board, e, then, now, closed) {
-  const before = then.events.find((old) => old.id === e.id);
-  // Counts from different cloudlets say nothing of growth.
-  const alike = then.producers.map((p) => p.id).join() === now.producers.map((p) => p.id).join();
-  return [
-    String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "was unranked"),
-    make("span", "", name(board, e), chargeOf(closed)), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
-    before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
-  ];
-}
-
-/**
- * @param {Board} board
- * @param {ShiftEvent} e
- */
-function goneRow(board, e) {
-  const span = [...new Set([e.first_epoch, e.last_epoch])].map((epoch) => clock(board.endOf(epoch), board.now)).join(" to ");
-  return [String(e.best_rank), span, name(board, e), make("span", "", ...(e.why_not ? whyNot(e.why_not) : ["It is back."])), e.most_reporters.toLocaleString()];
+  const kinds = totalsByWeight(ranking);
+  return kinds.length > 0 && make("p", "", make("strong", "", "Reports by kind (and those in no ranked or closed event): "),
+    ...firstFew(kinds, mostNames, ([kind, t]) => make("span", "", isolated(kind), ` ${t.reports.toLocaleString()} (${unplaced(t).toLocaleString()})`), "; "), ".");
 }

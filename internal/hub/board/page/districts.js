@@ -1,43 +1,89 @@
 // The overview of all districts, and each one's own page.
 
 import { card, eventLink, isolated, joined, link, list, make, present, table } from "./dom.js";
+import { fetchGravest, scenesAddress } from "./gravest.js";
 import { chargeOf, fetchNewest } from "./incidents.js";
 import { lastKnownSection } from "./lastknown.js";
+import { fetchLate, lateSection } from "./late.js";
 import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
 import { possiblePleas } from "./tally.js";
-import { clock, count } from "./words.js";
+import { clock, count, duration, firstFew } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 const mostUnranked = 20;
+const mostSilentNamed = 8;
+const firstRows = 50;
+
+/** @param {District} d */
+const unowned = (d) => d.scenes?.unowned ?? 0;
+/** @param {District} d */
+const urgency = (d) => d.scenes?.urgency ?? 0;
+/** @param {District} d */
+const waitingSince = (d) => Date.parse(d.scenes?.waiting_since ?? "") || Number.MAX_SAFE_INTEGER;
+
+/** @type {Record<string, {label: string, compare: (a: District, b: District) => number}>} by their names in the address */
+const orders = {
+  "": { label: "Most scenes without a team", compare: () => 0 },
+  gravest: { label: "Gravest", compare: (a, b) => urgency(b) - urgency(a) },
+  wait: { label: "Longest wait", compare: (a, b) => waitingSince(a) - waitingSince(b) },
+  silent: { label: "Silent", compare: (a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.missing.length - a.missing.length },
+  name: { label: "Name", compare: (a, b) => a.name.localeCompare(b.name) },
+};
+
+/**
+ * Puts first those with the most scenes that nobody has. Of two with as many, a silent one may well have more.
+ * @param {District[]} districts
+ */
+export const worstFirst = (districts) =>
+  districts.toSorted((a, b) => unowned(b) - unowned(a) || Number(isSilent(b)) - Number(isSilent(a)) || urgency(b) - urgency(a) || b.reporters - a.reporters);
 
 /**
  * @param {Board} board
+ * @param {string} argument a query, with any of order and all
  * @returns {Promise<Shown>}
  */
-export async function districtsView(board) {
-  const { epoch, districts } = await fetchDistricts(board);
+export async function districtsView(board, argument) {
+  const { order = "", all = order === "name" ? "1" : "" } = Object.fromEntries(new URLSearchParams(argument));
+  const districts = worstFirst(await fetchDistricts(board)).sort((Object.hasOwn(orders, order) && orders[order]?.compare) || (() => 0));
   if (districts.length === 0) return { nodes: [make("p", "notice", "This cluster has no districts. An admin can load them.")] };
-  const silent = districts.filter(isSilent).map((d) => d.id);
-  return { silent, nodes: [card(`${count(districts.length, "district")}${silent.length > 0 ? `, ${silent.length} silent` : ""}`,
-    make("p", "hint", `As of ${clock(board.endOf(epoch), board.now)}. A silent district has no cloudlet that is heard. That does not mean that all is quiet there.`), overview(districts))] };
+  const [silent, most] = [districts.filter(isSilent), Math.max(1, ...districts.map(unowned))];
+  const tabs = Object.entries(orders).map(([name, { label }]) => Object.assign(link("#/districts" + (name && `/order=${name}`), label), { ariaCurrent: name === order ? "true" : null }));
+  const { headings, rows } = overview(board, all ? districts : districts.slice(0, firstRows));
+  return {
+    need: new Map(districts.map((d) => [d.id, unowned(d) / most])),
+    nodes: [card(`${count(districts.length, "district")}${silent.length > 0 ? `, ${silent.length} silent` : ""}`,
+      silent.length > 0 && make("p", "warning", make("strong", "", "No cloudlet is heard there, so no call can come: "), ...firstFew(silent, mostSilentNamed, (d) => link(addressOf(d.id), isolated(d.name))), "."),
+      make("p", "tabs", ...tabs), table(headings, rows),
+      rows.length < districts.length && make("p", "", link(`#/districts/${new URLSearchParams({ order, all: "1" })}`, `Show the other ${districts.length - rows.length}`)),
+      make("p", "hint", "On the map, the redder a district, the more scenes it has without a team. Silent ones are amber."))],
+  };
 }
 
 /**
  * @param {Board} board
- * @returns {Promise<{epoch: number, districts: District[]}>}
+ * @returns {Promise<District[]>}
  */
-export const fetchDistricts = (board) => board.hub.get("/v1/districts");
+export async function fetchDistricts(board, district = "") {
+  const query = `district=${encodeURIComponent(district)}`;
+  /** @type {[{districts: District[]}, ScenesPage | undefined]} */
+  const [{ districts }, page] = await Promise.all([board.hub.get(`/v1/districts?${query}`), district ? undefined : board.hub.get("/v1/scenes?districts&limit=1")]);
+  return districts.map((d) => ({ ...d, scenes: page?.districts?.[d.id] }));
+}
 
-/** @param {District[]} districts */
-export function overview(districts) {
-  const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
-    link(addressOf(d.id), isolated(d.name)), hearing(d), link("#/calls/district=" + encodeURIComponent(d.id), callsOf(d)),
-    d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 || isSilent(d) ? "unknown" : "none",
-    present([d.events > 0 && `${d.events} ranked`, d.last_known > 0 && `${d.last_known} last known`]).join(", "),
+/**
+ * @param {Board} board
+ * @param {District[]} districts
+ */
+export function overview(board, districts) {
+  const rows = districts.map((d) => [
+    link(addressOf(d.id), isolated(d.name)), unowned(d) > 0 ? link(scenesAddress({ show: "unowned", district: d.id }), unowned(d).toLocaleString()) : isSilent(d) ? "unknown" : "0",
+    d.scenes?.gravest && link("#/scenes/" + d.scenes.gravest, String(urgency(d))), unowned(d) > 0 && duration(board.now - waitingSince(d)),
+    link("#/calls/district=" + encodeURIComponent(d.id), callsOf(d)), hearing(d),
+    make("span", "", d.top ? Object.assign(eventLink(d.top.id, isolated(d.top.title)), { title: d.top.title }) : d.missing.length > 0 || isSilent(d) ? "unknown" : "none", d.last_known > 0 && `, ${d.last_known} last known`),
   ]);
-  return table(["District", "Its cloudlets", "#Open calls", "Top event", "Events"], rows);
+  return { headings: ["District", "#No team", "#Urgency", "#Waited", "#Open calls", "Cloudlets", "Top event"], rows };
 }
 
 /**
@@ -56,12 +102,12 @@ export function callsOf(d, where = "") {
 export const addressOf = (id) => "#/district/" + encodeURIComponent(id);
 
 /** @param {District} d */
-const isSilent = (d) => d.missing.length === d.cloudlets;
+export const isSilent = (d) => d.missing.length === d.cloudlets;
 
 /** @param {District} d */
 function hearing(d) {
-  if (isSilent(d)) return make("span", "mark silent", d.cloudlets === 0 ? "Silent: it has none" : `Silent: ${d.cloudlets} of ${d.cloudlets} missing`);
-  return d.missing.length > 0 ? make("span", "mark", `${d.missing.length} of ${d.cloudlets} missing`) : `${d.cloudlets} of ${d.cloudlets} counted`;
+  if (isSilent(d)) return make("span", "mark silent", d.cloudlets === 0 ? "Silent: it has none" : `Silent: 0 of ${d.cloudlets}`);
+  return d.missing.length > 0 ? make("span", "mark", `${d.missing.length} of ${d.cloudlets} missing`) : `${d.cloudlets} of ${d.cloudlets}`;
 }
 
 /**
@@ -72,24 +118,27 @@ function hearing(d) {
  */
 export async function districtView(board, argument, streamed) {
   const id = decodeURIComponent(argument);
-  /** @type {[Ranking, {districts: District[]}, Incidents]} */
-  const [ranking, { districts }, { incidents, total }] = await Promise.all([
-    streamed ?? board.latestOf(id), fetchDistricts(board), fetchNewest(board, id, 5 * mostUnranked),
+  const epoch = board.latest?.epoch ?? 0;
+  const [ranking, before, [district], { incidents, total }, gravest, late] = await Promise.all([
+    streamed ?? board.latestOf(id), board.rankingOf(epoch - 1, id), fetchDistricts(board, id), fetchNewest(board, id, 2 * mostUnranked),
+    streamed ? undefined : fetchGravest(board, id), streamed || board.lateTotal === 0 ? undefined : fetchLate(board, id),
   ]);
-  const district = districts.find((d) => d.id === id);
-  const previous = await board.rankingOf(ranking.epoch - 1, id);
+  const previous = ranking.epoch === epoch ? before : await board.rankingOf(ranking.epoch - 1, id);
   const unranked = incidents.filter((i) => !i.rank && !i.pinned);
   const reaching = (ranking.reaching ?? []).map((e) => make("li", "", make("span", "grow", board.home ? isolated(e.title) : eventLink(e.id, isolated(e.title)))));
-  const heading = make("section", "card", make("h2", "", isolated(district?.name ?? id)), make("p", "facts", ...joined(present([
+  const heading = make("section", "card district", make("h2", "", isolated(district?.name ?? id)), make("p", "facts", ...joined(present([
     district && make("span", "", "Its cloudlets: ", hearing(district)), `as of ${clock(Date.parse(ranking.ends_at), board.now)}`,
-    link("#/calls/district=" + argument, "Its calls"), link("#/incidents/district=" + argument, "Its incidents"), link("#/briefing/=" + argument, "Its briefing"), link("#/districts", "All districts"),
+    link("#/calls/district=" + argument, "Its calls"), link("#/incidents/district=" + argument, "Its incidents"), link("#/briefing/=" + argument, "Its briefing"),
   ]), " · ")));
   return {
     ranking,
-    silent: districts.filter(isSilent).map((d) => d.id),
+    gravest,
+    heading,
+    lead: late && lateSection(board, late, ranking),
+    before: present([pinnedSection(board, incidents), lastKnownSection(board, ranking)]),
     changes: changesOf(board.changes, id),
     nodes: present([
-      heading, pinnedSection(board, incidents), lastKnownSection(board, ranking), events(board, ranking, previous, incidents),
+      events(board, ranking, previous, incidents),
       reaching.length > 0 && card("Other districts' events that reach into it", list(reaching, "")),
       unranked.length > 0 && !streamed && card(`${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`,
         list(unranked.slice(0, mostUnranked).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))), "")),

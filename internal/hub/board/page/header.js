@@ -37,6 +37,8 @@ export function showHeader(board, past) {
   showTroubles(grave);
   showCalls(board, grave.length > 0);
   setText("alarm", alarm);
+  setText("operation", status?.operation ?? "");
+  byId("operation").hidden = !status?.operation;
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
   byId("past").hidden = !isPast;

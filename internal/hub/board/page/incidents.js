@@ -2,7 +2,7 @@
 
 import { author } from "./decisions.js";
 import { placedIn } from "./districts.js";
-import { button, byId, card, eventLink, isolated, joined, keyed, link, list, make, present, refill, setText, table, toast } from "./dom.js";
+import { button, byId, card, eventLink, isolated, joined, keyed, link, list, make, present, refill, setText, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
 import { clock, count, deed, districtName, messageOf, rankOf } from "./words.js";
@@ -10,7 +10,7 @@ import { clock, count, deed, districtName, messageOf, rankOf } from "./words.js"
 /** @typedef {import("./board.js").Board} Board */
 
 const shownBeside = 5;
-const mostListed = 200;
+const mostListed = 100;
 /** @type {Record<string, string>} */
 const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports", merged: "Merged", parted: "Parted again", undo: "Ruling undone", lapsed: "Ruling lapsed" };
 
@@ -28,12 +28,20 @@ export async function fetchIncidents(board, query) {
 }
 
 /**
+ * The region's lists leave to each district the incidents that only its own ranking has had.
+ * @param {Board} board
+ * @param {string} district or "" for all
+ * @returns {Record<string, string>}
+ */
+export const scopeOf = (board, district) => (district || board.home ? { district } : { regional: "" });
+
+/**
  * Gives each its rank in its district, if the list or the token is limited to districts.
  * @param {Board} board
  * @param {Incident[]} incidents
  * @param {string} district or "" for all
  */
-async function withOwnRanks(board, incidents, district) {
+export async function withOwnRanks(board, incidents, district) {
   if (!district && !board.home) return incidents;
   const homes = new Set(present(incidents.map((i) => !!i.rank && !i.rank_in && i.district)));
   const rankings = await Promise.all([...homes].map((home) => board.latestOf(home).catch(() => undefined)));
@@ -48,7 +56,7 @@ async function withOwnRanks(board, incidents, district) {
 export async function fetchNewest(board, district = "", earlier = shownBeside) {
   /** @type {Record<string, string>[]} */
   const queries = [{ pinned: "" }, { ranked: "top", status: "all" }, { ranked: "earlier", limit: String(earlier) }];
-  const lists = await Promise.all(queries.map((query) => fetchIncidents(board, { ...query, district })));
+  const lists = await Promise.all(queries.map((query) => fetchIncidents(board, { ...query, ...scopeOf(board, district) })));
   const incidents = [...new Map(lists.flatMap((l) => l.incidents).map((i) => [i.id, i])).values()];
   const kept = incidents.flatMap((i) => (i.status !== "closed" ? i : i.rank ? { ...i, pinned: false } : []));
   const placed = await withOwnRanks(board, kept.filter((i) => i.pinned), district);
@@ -57,21 +65,24 @@ export async function fetchNewest(board, district = "", earlier = shownBeside) {
 
 /**
  * @param {Board} board
- * @param {string} argument a query, with any of status, district and after
+ * @param {string} argument a query, with any of status, district, all and after
  * @returns {Promise<Shown>}
  */
 export async function incidentsView(board, argument) {
-  const { status = "", district = "", after = "" } = Object.fromEntries(new URLSearchParams(argument));
-  const { incidents, total, next } = await fetchIncidents(board, { status, district, after, limit: String(mostListed) });
-  const address = (/** @type {object} */ query) => `#/incidents/${new URLSearchParams(Object.entries({ status, district, ...query }).filter(([, value]) => value))}`;
+  const { status = "", district = "", all = "", after = "" } = Object.fromEntries(new URLSearchParams(argument));
+  const { incidents, total, next } = await fetchIncidents(board, { status, ...(!all && scopeOf(board, district)), after, limit: String(mostListed) });
+  const address = (/** @type {object} */ query) => `#/incidents/${new URLSearchParams(Object.entries({ status, district, all, ...query }).filter(([, value]) => value))}`;
   const tabs = [["", "Not closed"], ["closed", "Closed"]].map(([to, label]) => Object.assign(link(address({ status: to }), label), { ariaCurrent: status === to ? "true" : null }));
+  const hasOthers = !district && !board.home && !!board.status?.districts;
+  const reach = hasOthers && make("p", "hint", ...(all ? ["These are every district's. ", link(address({ all: "" }), "Show only the region's")]
+    : ["These were pinned, or in the region's ranking. Each district has its own list too. ", link(address({ all: "1" }), "Show every district's")]));
   const pages = present([!!after && link(address({}), "The newest incidents"), !!next && link(address({ after: next }), "Older incidents")]);
   const save = button("Save the timeline", () => board.save("/v1/timeline.csv?download", "crest-timeline.csv").catch((error) => toast(messageOf(error))));
   const lines = (await withOwnRanks(board, incidents, district)).toSorted((a, b) => placeInList(a) - placeInList(b)).map((i) => keyed(i.id, make("li", "",
     make("div", "grow", make("h3", "", eventLink(i.id, isolated(i.text ?? i.title))), make("p", "facts", chargeOf(i), ...joined([i.id, ...standing(board, i)], " · "))),
     board.mayRule && make("div", "actions", ...actions(board, i)))));
   const title = `${total > incidents.length ? `${incidents.length} of ` : ""}${count(total, "incident")}${district && ` in ${districtName(district)}`}`;
-  return { nodes: [card(title, make("p", "tabs", ...tabs, board.mayRule && make("span", "hint", Object.assign(save, { className: "plain" }))), list(lines, "There are none."), pages.length > 0 && make("p", "", ...joined(pages, " · ")))] };
+  return { nodes: [card(title, make("p", "tabs", ...tabs, board.mayRule && make("span", "hint", Object.assign(save, { className: "plain" }))), reach, list(lines, "There are none."), pages.length > 0 && make("p", "", ...joined(pages, " · ")))] };
 }
 
 /**
@@ -87,7 +98,7 @@ export function placeInList({ pinned, rank, rank_in: district }) {
  * @param {Board} board
  * @param {Incident} i
  */
-function standing(board, i) {
+export function standing(board, i) {
   const unranked = i.last_epoch ? `last ranked ${clock(board.endOf(i.last_epoch), board.now)}` : "never ranked";
   return [i.rank ? rankOf(i) : i.text ? i.title : unranked, `since ${clock(Date.parse(i.first_ranked), board.now)}`];
 }
@@ -109,16 +120,6 @@ export function showIncidents({ incidents: { incidents, total }, latest }) {
   byId("incidents-panel").hidden = unranked.length === 0;
   setText("incidents-title", `${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`);
   refill(byId("incidents"), unranked.slice(0, shownBeside).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.text ?? i.title))), chargeOf(i))));
-}
-
-/**
- * @param {Board} board
- * @param {string} district or "" for all
- */
-export async function incidentsBriefing(board, district) {
-  const incidents = await withOwnRanks(board, (await fetchIncidents(board, { district })).incidents, district);
-  const rows = incidents.filter((i) => !i.rank || i.pinned || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(i.owner), isolated(i.ticket)]);
-  return rows.length > 0 ? [make("h3", "", `Open incidents: pinned, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
 }
 
 /**

@@ -9,29 +9,40 @@ import { clock, count, disputes, duration, kindsOf, namesItsPlace, whereabouts }
 // Past this many, the rest are folded away, so that the live ranking stays in sight.
 const mostUnfolded = 4;
 const quotes = 2;
-// The most events that one ruling may name.
-const mostDismissed = 100;
+// The rest are counted, and take the places of those that are dismissed.
+const mostListed = 25;
 let unfolded = false;
 
-/** @param {Board} board */
-export function lateSection(board) {
-  const late = board.late.filter((e) => !board.latest?.events.some((ranked) => ranked.id === e.id));
-  if (late.length === 0) return undefined;
+/**
+ * @param {Board} board
+ * @returns {Promise<LateEvents>}
+ */
+export const fetchLate = (board, district = "") => board.hub.get(`/v1/late?${new URLSearchParams({ district, limit: String(mostListed) })}`);
+
+/**
+ * @param {Board} board
+ * @param {LateEvents} [all]
+ */
+export function lateSection(board, { events, total } = { events: board.late, total: board.lateTotal }, ranking = board.latest) {
+  const late = events.filter((e) => !ranking?.events.some((ranked) => ranked.id === e.id));
+  const unlisted = total - events.length;
+  if (late.length + unlisted === 0) return undefined;
   const shown = late.filter((e) => !e.shown_live).slice(0, mostUnfolded);
   const folded = late.filter((e) => !shown.includes(e));
   const seen = folded.filter((e) => e.shown_live);
   const summary = present([
     folded.length > seen.length && `${folded.length - seen.length} more`, seen.length > 0 && `${seen.length} that the live ranking has also shown`,
+    unlisted > 0 && `${unlisted.toLocaleString()} that are not listed here`,
   ]).join(", and ");
   const rest = Object.assign(make("details", "", make("summary", "", summary)), { open: unfolded });
   // The photos of folded events are not fetched.
-  if (unfolded) rest.append(make("ul", "", ...folded.map((e) => item(board, e))), make("div", "actions", dismissAll(board, seen.slice(0, mostDismissed))));
+  if (unfolded) rest.append(make("ul", "", ...folded.map((e) => item(board, e))), make("div", "actions", dismissAll(board, seen)));
   rest.ontoggle = () => rest.open !== unfolded && ((unfolded = rest.open), board.show());
   return make("section", shown.length > 0 ? "card late" : "card late quiet",
-    make("h2", "", `${count(late.length, "event")} reported late`),
+    make("h2", "", `${count(late.length + unlisted, "event")} reported late`),
     shown.length > 0 && make("p", "hint", "The reports were held up on their way. The numbers are from then; the trouble may not be over."),
     make("ul", "", ...shown.map((e) => item(board, e))),
-    folded.length > 0 && rest,
+    folded.length + unlisted > 0 && rest,
   );
 }
 

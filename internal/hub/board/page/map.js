@@ -6,12 +6,16 @@ import { byId, eventLink, isolated, link, make, setText } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
 import { onMap } from "./pinned.js";
 import { spread } from "./spread.js";
+import { silentDistricts } from "./tally.js";
 import { cloudletName, count } from "./words.js";
 
 // Any closer, a rough border would put a house in the wrong district.
 const closestWithBorders = 12;
 const closest = 15;
 const eventColors = { ranked: "#0f766e", late: "#7c3aed", pinned: "#1d4ed8", "last-known": "#64748b" };
+const mostLate = 10;
+// More missing cloudlets than this are dots. With more in view, they have no labels, and the pins may lie over them.
+const mostSilent = 60;
 const circleCorners = 32;
 const callColor = "#c01f14";
 const tooltipLetters = 80;
@@ -24,13 +28,18 @@ export class EventMap {
   #hub;
   #map = L.map("map", { attributionControl: false, zoomControl: false, preferCanvas: true, zoomSnap: 0.25, minZoom: 2, maxZoom: 18 });
   #borders = L.layerGroup().addTo(this.#map);
+  #sites = L.layerGroup().addTo(this.#map);
   #marks = L.layerGroup().addTo(this.#map);
   #backdrop = L.layerGroup().addTo(this.#map);
+  /** @type {{of: District[], shapes: Map<string, L.Polygon>} | undefined} */
+  #districts;
+  /** @type {Map<string, L.Layer>} the marks of the cloudlets, by their state, position and ID. A region has thousands, so each is made once. */
+  #siteMarks = new Map();
   /** @type {Map<string, {pin: L.Marker, at: L.LatLng}>} by event, in rank order */
   #pins = new Map();
   /** @type {Map<string, L.Marker>} by call. These are never moved aside. */
   #callPins = new Map();
-  /** @type {{at: L.LatLng, label: () => string}[]} the missing and the silent cloudlets */
+  /** @type {{id: string, at: L.LatLng, label: () => string}[]} the missing and the silent cloudlets */
   #silent = [];
   /** @type {Geography | undefined} */
   #geography;
@@ -46,6 +55,7 @@ export class EventMap {
   #focus = "";
   /** @type {{at: L.LatLng, zoom: number, events: Set<string>} | undefined} where somebody had moved the map before opening an event */
   #left;
+  #showsNeed = false;
   #basemapAsked = false;
   #hasBasemap = false;
 
@@ -55,7 +65,7 @@ export class EventMap {
     const map = this.#map.setView([0, 0], 2);
     L.control.zoom({ zoomInText: "+", zoomOutText: "−" }).addTo(map);
     L.control.scale({ position: "bottomright" }).addTo(map);
-    map.on("moveend", () => this.drawBackdrop());
+    map.on("moveend", () => this.#framing || this.drawBackdrop());
     map.on("movestart", () => {
       if (!this.#framing) [this.#moved, this.#usedAt] = [new Set(this.#pins.keys()), performance.now()];
     });
@@ -75,29 +85,30 @@ export class EventMap {
    * @param {import("./board.js").Board} board
    * @param {Shown} shown whose calls take the place of the events
    */
-  show(board, { ranking = board.latest, focus, calls, silent = [] }) {
+  show(board, { ranking = board.latest, focus, calls, need }) {
+    if (byId("map").clientWidth === 0) return;
     const { cloudlets, basemap } = (this.#geography = board.geography);
     if (basemap && !this.#basemapAsked) this.#addBasemap();
     centreMapOn(cloudlets.length > 0 ? cloudlets : [...(ranking?.events ?? []), ...(calls ?? [])].flatMap((each) => each.location ?? []));
-    this.#borders.clearLayers();
-    for (const { id, border = [] } of board.districts) {
-      L.polygon(border.map((ring) => ring.map(([lat, lon]) => latLng({ lat, lon }))), { color: "#8795a5", weight: id === ranking?.district ? 3 : 1.5, fill: silent.includes(id), fillColor: "#ffc233", fillOpacity: 0.25, interactive: false }).addTo(this.#borders);
-    }
+    this.#showDistricts(board, ranking, need);
+    this.#showsNeed = !!need;
     this.#marks.clearLayers();
     this.#pins.clear();
     this.#callPins.clear();
     this.#showCloudlets(board, cloudlets, ranking);
-    const events = calls ? [] : (ranking?.events ?? []);
+    const showsEvents = !calls && !need;
+    const events = showsEvents ? (ranking?.events ?? []) : [];
     for (const event of events) this.#showEvent(event, String(event.rank), events.length - event.rank);
-    const late = ranking === board.latest && !calls ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)) : [];
+    const late = ranking === board.latest && showsEvents ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)).slice(0, mostLate) : [];
     for (const event of late) this.#showEvent(event, "L", 0, "late");
-    const lastKnown = calls ? [] : (ranking?.last_known ?? []).filter((e) => !this.#pins.has(e.id));
+    const lastKnown = !showsEvents ? [] : (ranking?.last_known ?? []).filter((e) => !this.#pins.has(e.id));
     for (const event of lastKnown) this.#showEvent(event, "?", 0, "last-known");
     const ofRanking = (/** @type {Incident} */ i) => !ranking?.district || i.district === ranking.district;
-    const pinned = board.isLive(ranking) && !calls ? board.incidents.incidents.filter((i) => i.pinned && ofRanking(i) && !this.#pins.has(i.id)) : [];
+    const pinned = board.isLive(ranking) && showsEvents ? board.incidents.incidents.filter((i) => i.pinned && ofRanking(i) && !this.#pins.has(i.id)) : [];
     for (const i of pinned) this.#showEvent(onMap(i), "P", events.length, "pinned");
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
-    const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
+    const grave = (board.gravest?.scenes ?? []).filter((s) => s.location).map((s) => ({ ...s, state: "open", text: s.title }));
+    const called = (calls ?? grave).flatMap((c) => this.#showCall(c, cloudlets));
 
     const ofDistrict = !!ranking?.district && [...events, ...lastKnown].some((e) => e.location);
     const points = [...(ofDistrict ? [] : cloudlets), ...called, ...[...events, ...late, ...lastKnown, ...pinned.map(onMap)].flatMap((/** @type {Description} */ e) => e.area ?? e.location ?? [])].map(latLng);
@@ -133,6 +144,28 @@ export class EventMap {
   }
 
   /**
+   * Shades the silent districts, and the others by their need.
+   * @param {import("./board.js").Board} board
+   * @param {Ranking} [ranking]
+   * @param {Shown["need"]} [need]
+   */
+  #showDistricts(board, ranking, need) {
+    if (this.#districts?.of !== board.districts) {
+      this.#borders.clearLayers();
+      const shapes = board.districts.map(({ id, name, border = [] }) => {
+        const shape = L.polygon(border.map((ring) => ring.map(([lat, lon]) => latLng({ lat, lon }))), { color: "#8795a5" });
+        return /** @type {const} */ ([id, shape.bindTooltip(() => isolated(name), { sticky: true }).on("click", () => link("#/district/" + encodeURIComponent(id)).click()).addTo(this.#borders)]);
+      });
+      this.#districts = { of: board.districts, shapes: new Map(shapes) };
+    }
+    const silent = new Set(board.isLive(ranking) ? silentDistricts(board) : []);
+    for (const [id, shape] of this.#districts.shapes) {
+      const [fillColor, fillOpacity] = silent.has(id) ? ["#ffc233", 0.45] : [callColor, 0.85 * (need?.get(id) ?? 0)];
+      shape.setStyle({ weight: id === ranking?.district ? 3 : board.districts.length > 100 ? 0.5 : 1.5, fillColor, fillOpacity, interactive: !!need });
+    }
+  }
+
+  /**
    * @param {import("./board.js").Board} board
    * @param {Site[]} cloudlets
    * @param {Ranking} [ranking]
@@ -140,19 +173,27 @@ export class EventMap {
   #showCloudlets(board, cloudlets, ranking) {
     const sites = new Map(cloudlets.map((c) => [c.name, c]));
     const color = getComputedStyle(document.body).getPropertyValue("--quiet");
+    const [before, radius] = [this.#siteMarks, cloudlets.length > 500 ? 1.4 : cloudlets.length > 100 ? 2 : 3.5];
+    this.#siteMarks = new Map();
+    /**
+     * @param {string} key
+     * @param {() => L.Layer} draw
+     */
+    const keep = (key, draw) => this.#siteMarks.set(key, before.get(key) ?? draw().addTo(this.#sites));
     for (const { id } of ranking?.producers ?? []) {
       const site = sites.get(id);
-      if (!site) continue;
-      const radius = cloudlets.length > 100 ? 2 : 3.5;
-      L.circleMarker(latLng(site), { radius, color, stroke: false, fillOpacity: 0.7 }).bindTooltip(isolated(cloudletName(id))).addTo(this.#marks);
+      if (site) keep(`${color} ${site.lat} ${onMapLon(site.lon)} ${id}`, () => L.circleMarker(latLng(site), { radius, color, stroke: false, fillOpacity: 0.7 }).bindTooltip(() => isolated(cloudletName(id))));
     }
     this.#silent = (board.provisional ? [] : [...byUrgency(ranking?.missing ?? []), ...board.silentSince(ranking)]).flatMap((m) => {
       const site = sites.get(m.id);
-      return site ? [{ at: latLng(site), label: () => `${cloudletName(m.id)} · ${silence(board, m, ranking)}` }] : [];
+      return site ? [{ id: m.id, at: latLng(site), label: () => `${cloudletName(m.id)} · ${silence(board, m, ranking)}` }] : [];
     });
-    for (const { at, label } of this.#silent) {
-      marker(at, "silent", make("span", ""), { keyboard: false }).bindTooltip(() => isolated(label())).addTo(this.#marks);
+    for (const { id, at } of this.#silent) {
+      const isOneOfMany = this.#silent.length > mostSilent;
+      const draw = () => (isOneOfMany ? L.circleMarker(at, { radius: 2.5, color: "#7a1d00", weight: 1, fillColor: "#ffc233", fillOpacity: 1 }) : marker(at, "silent", make("span", ""), { keyboard: false }));
+      keep(`silent ${isOneOfMany} ${at} ${id}`, () => draw().bindTooltip(() => isolated(this.#silent.find((s) => s.id === id)?.label() ?? "")));
     }
+    for (const [key, mark] of before) if (!this.#siteMarks.has(key)) this.#sites.removeLayer(mark);
   }
 
   /**
@@ -175,7 +216,7 @@ export class EventMap {
 
   /**
    * Marks a call, at its cloudlet if it has no position, and gives where. A flooding device's marks lie beneath the others.
-   * @param {Call} call
+   * @param {{id: string, state: string, text: string} & Partial<Omit<Call, "state">>} call
    * @param {Site[]} cloudlets
    */
   #showCall({ id, state, flood, text, location, at_cloudlet: vague, precision_m: radius = 0, producer, carried_from: home = producer }, cloudlets) {
@@ -183,14 +224,14 @@ export class EventMap {
     if (!at) return [];
     if (!vague && radius > exactM) L.circle(latLng(at), { radius, color: callColor, weight: 1, fill: false, interactive: false }).addTo(this.#marks);
     const pin = marker(latLng(at), `pin help ${state}${flood ? " repeated" : ""}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: flood ? 1000 : state === "open" ? 9000 : 5000, keyboard: false });
-    pin.bindTooltip(isolated(text.slice(0, tooltipLetters) || id), { direction: "top", offset: [0, -12] }).on("click", () => link("#/calls/" + id).click());
+    pin.bindTooltip(isolated(text.slice(0, tooltipLetters) || id), { direction: "top", offset: [0, -12] }).on("click", () => link((id.startsWith("S-") ? "#/scenes/" : "#/calls/") + id).click());
     this.#callPins.set(id, pin.addTo(this.#marks));
     return [at];
   }
 
   #fit() {
     if (byId("map").clientWidth === 0) return;
-    this.#map.invalidateSize({ animate: false });
+    this.#byItself(() => this.#map.invalidateSize({ animate: false }));
     const missesNews = this.#outOfView().some((id) => !this.#moved?.has(id));
     if (missesNews && !this.#focus && performance.now() - this.#usedAt > inUseMs) this.#moved = undefined;
     const frame = this.#frame;
@@ -212,28 +253,35 @@ export class EventMap {
 
   /** Draws what depends on the view and on the time. */
   drawBackdrop() {
+    if (byId("map").clientWidth === 0) return;
     const unseen = this.#focus ? 0 : this.#outOfView().length;
     setText("fit", unseen > 0 ? `Show all: ${count(unseen, "event")} out of view` : "Show all");
     this.#backdrop.clearLayers();
     if (this.#map.getZoom() > closestWithBorders) this.#borders.remove();
     else this.#borders.addTo(this.#map);
     if (!this.#hasBasemap) drawGraticule(this.#map, this.#backdrop);
-    this.#spreadPins();
+    const view = this.#map.getBounds();
+    const inView = this.#silent.filter(({ at }) => view.contains(at));
+    const silent = inView.length > mostSilent ? [] : inView;
+    this.#spreadPins(silent);
     const labels = new Labels(this.#map, this.#backdrop);
     for (const { pin } of this.#pins.values()) labels.avoid(pin.getLatLng());
-    for (const { at } of this.#silent) labels.avoid(at);
-    for (const { at, label } of this.#silent) labels.add(at, label(), "silence", ["right", "left", "above", "below"]);
-    for (const place of this.#geography?.places ?? []) labels.add(latLng(place), place.name, "place", ["right"]);
+    for (const { at } of silent) labels.avoid(at);
+    for (const { at, label } of silent) labels.add(at, label(), "silence", ["right", "left", "above", "below"]);
+    for (const place of this.#showsNeed ? [] : (this.#geography?.places ?? [])) labels.add(latLng(place), place.name, "place", ["right"]);
   }
 
-  /** Moves a covered pin aside, with a line to its event. */
-  #spreadPins() {
+  /**
+   * Moves a covered pin aside, with a line to its event.
+   * @param {{at: L.LatLng}[]} silent
+   */
+  #spreadPins(silent) {
     const pins = [...this.#pins.values()];
     const map = this.#map;
     /** @param {{at: L.LatLng}} mark */
     const point = ({ at }) => map.latLngToContainerPoint(at);
     const origins = pins.map(point);
-    const points = spread(origins, this.#silent.map(point), L.bounds([0, 0], map.getSize()), controlBoxes(map));
+    const points = spread(origins, silent.map(point), L.bounds([0, 0], map.getSize()), controlBoxes(map));
     pins.forEach(({ pin, at }, i) => {
       const aside = points[i] && !origins[i]?.equals(points[i]) ? map.containerPointToLatLng(points[i]) : at;
       pin.setLatLng(aside);

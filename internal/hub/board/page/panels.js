@@ -1,13 +1,15 @@
 // The panels beside the ranking: who is missing, what is unresolved, and what changed.
 
-import { button, byId, isolated, make, refill, setText } from "./dom.js";
+import { button, byId, isolated, link, make, refill, setText } from "./dom.js";
 import { showIncidents } from "./incidents.js";
 import { session } from "./session.js";
+import { cloudletsAway } from "./tally.js";
 import { announcement, arrears, clock, cloudletName, count, duration, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 const shownChanges = 12;
+const shownCloudlets = 30;
 const restoreKey = "crest-restore-read";
 // A restore stays on a board that nobody attends for a shift.
 const restoreMs = 12 * 3600_000;
@@ -26,17 +28,22 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
    */
   const line = (cloudlet, why) =>
     make("li", "", cloudletButton(board, cloudlet.id), make("span", "", why), make("span", "when", `for ${silence(board, cloudlet, ranking)}`));
-  refill(byId("missing"), missing.map((m) => line(m, reason(m.reason))));
+  refill(byId("missing"), firstLines(missing, (m) => line(m, reason(m.reason))));
 
   const silent = board.silentSince(ranking);
   byId("silent-panel").hidden = silent.length === 0;
   setText("silent-title", `${count(silent.length, "cloudlet")} fell silent`);
-  refill(byId("silent"), silent.map((s) => line(s, "not heard")));
+  refill(byId("silent"), firstLines(silent, (s) => line(s, "not heard")));
+
+  const idle = board.isLive(ranking) ? idleSites(board, ranking?.district) : [];
+  byId("idle-panel").hidden = idle.length === 0;
+  setText("idle-title", `${count(idle.length, "site")} linked, but without reports`);
+  refill(byId("idle"), firstLines(idle, (s) => make("li", "", cloudletButton(board, s.id), make("span", "when", `none for ${duration(board.now - Date.parse(s.since))}`))));
 
   const limited = board.isLive(ranking) ? board.limited : [];
   byId("limited-panel").hidden = limited.length === 0;
   setText("limited-title", `${count(limited.length, "cloudlet")} at the limit on new senders`);
-  refill(byId("limited"), limited.map((l) => make("li", "", cloudletButton(board, l.id), make("span", "when", `${count(l.reports, "report")} in 10 min`))));
+  refill(byId("limited"), firstLines(limited, (l) => make("li", "", cloudletButton(board, l.id), make("span", "when", `${count(l.reports, "report")} in 10 min`))));
 
   setText("backlog", arrears(board.backlog));
   byId("backlog-panel").hidden = !arrears(board.backlog);
@@ -56,6 +63,28 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   const changes = worthTelling(known.filter((c) => c.epoch <= (ranking?.epoch ?? 0)), [...events, ...board.incidents.incidents]).slice(-shownChanges);
   byId("changes-panel").hidden = changes.length === 0;
   refill(byId("changes"), changeLines(board, changes, events));
+}
+
+/**
+ * @template T
+ * @param {T[]} cloudlets
+ * @param {(cloudlet: T) => Node} line
+ */
+function firstLines(cloudlets, line) {
+  const rest = cloudlets.length - shownCloudlets;
+  return [...cloudlets.slice(0, shownCloudlets).map(line), ...(rest > 0 ? [make("li", "", link("#/status", `${rest.toLocaleString()} more`))] : [])];
+}
+
+/**
+ * Gives the reader's sites that have a link, and have stopped getting reports.
+ * @param {Board} board
+ * @param {string} [district] only those of one
+ */
+export function idleSites(board, district) {
+  const [idle, own] = [board.status?.idle ?? [], district ? [district] : board.status?.holder.districts];
+  if (idle.length === 0) return [];
+  const [away, homes] = [new Set(cloudletsAway(board)), new Map(board.geography.cloudlets.map((c) => [c.name, c.district]))];
+  return idle.filter(({ id }) => !away.has(id) && (!own?.length || !homes.get(id) || own.includes(homes.get(id) ?? "")));
 }
 
 /**

@@ -11,6 +11,8 @@ import { clock, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./wo
 
 /** @typedef {import("./board.js").Board} Board */
 
+// A past ranking has the announcements of so many epochs before it.
+const announcedEpochs = 24;
 /** @type {Record<string, string>} */
 const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady", falling: "↘ falling", unknown: "? unknown" };
 
@@ -21,7 +23,7 @@ const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady",
 export async function liveView(board) {
   // A district's page needs the hub. Without it, the last ranking is all there is.
   if (board.home && board.latest && !board.lost) return { ...(await districtView(board, board.home, board.latest)), lead: lateSection(board), ranking: undefined };
-  return { lead: lateSection(board), nodes: present([pinnedSection(board, board.incidents.incidents), lastKnownSection(board, board.latest), events(board, board.latest, board.previous)]) };
+  return { lead: lateSection(board), before: present([pinnedSection(board, board.incidents.incidents), lastKnownSection(board, board.latest)]), nodes: [events(board, board.latest, board.previous)] };
 }
 
 /**
@@ -33,7 +35,7 @@ export async function pastView(board, wanted) {
   const epochs = await publishedEpochs(board);
   const epoch = nearest(epochs, wanted ? Number(wanted) : (epochs.at(-1) ?? 0) - 1);
   if (epoch === undefined) return liveView(board);
-  const [ranking, previous, changes] = await Promise.all([board.rankingOf(epoch), board.rankingOf(epoch - 1), board.changesAfter(0)]);
+  const [ranking, previous, changes] = await Promise.all([board.rankingOf(epoch), board.rankingOf(epoch - 1), board.changesOf(epoch - announcedEpochs, epoch)]);
   return { nodes: present([lastKnownSection(board, ranking), events(board, ranking, previous)]), hash: `#/epoch/${epoch}`, ranking, changes, timeline: { label: "Ranking as of", epochs, epoch } };
 }
 
@@ -79,6 +81,15 @@ function row(board, e, share, live, previous) {
   item.onpointerenter = () => board.map.highlight(e.id);
   item.onpointerleave = () => board.map.highlight("");
   return item;
+}
+
+/** Limits what stands above the ranking to the room that its first three events leave on the first screen. */
+export function keepLeadersInSight() {
+  const before = document.querySelector(".before");
+  if (!(before instanceof HTMLElement)) return;
+  const last = [...document.querySelectorAll(".event")].slice(0, 3).at(-1);
+  const room = last ? Math.floor(innerHeight - scrollY - last.getBoundingClientRect().bottom + before.getBoundingClientRect().height - 1) : innerHeight;
+  before.style.setProperty("--room", `${room}px`);
 }
 
 /**

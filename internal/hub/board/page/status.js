@@ -6,26 +6,37 @@ import { arrears, bytes, clock, count, duration, reason } from "./words.js";
 // The same limits as in the example alerts.
 const lowDisk = 0.1;
 const wrongClockMs = 5000;
+const pageSize = 100;
 
 /**
  * @param {import("./board.js").Board} board
+ * @param {string} skipped how many cloudlets the pages before have
  * @returns {Promise<Shown>}
  */
-export async function statusView(board) {
+export async function statusView(board, skipped) {
   /** @type {HubStatus} */
   const here = await board.hub.get("/v1/status");
   const { leader } = board;
   /** @type {HubStatus} */
   const { cloudlets } = leader ? await board.hub.get("/v1/status", { hub: leader }).catch(() => here) : here;
-  const troubled = cloudlets.filter((c) => inTrouble(c) || here.troubles.some((t) => t.node === c.id));
-  const rows = [...new Set([...troubled, ...cloudlets])].map((c) => row(c, here.backlog));
+  const idle = new Map(board.status?.idle?.map((s) => [s.id, `no report for ${duration(board.now - Date.parse(s.since))}`]));
+  const named = new Set([...here.troubles.map((t) => t.node), ...idle.keys()]);
+  const troubled = cloudlets.filter((c) => inTrouble(c) || named.has(c.id));
+  const from = Number(skipped) || 0;
+  const rows = [...new Set([...troubled, ...cloudlets])].slice(from, from + pageSize).map((c) => row(c, here.backlog, idle.get(c.id)));
+  const pages = present([
+    from > 0 && link(`#/status/${Math.max(from - pageSize, 0)}`, "‹ Earlier ones"),
+    cloudlets.length > pageSize && `${from + 1} to ${from + rows.length}, those needing attention first`,
+    from + pageSize < cloudlets.length && link(`#/status/${from + pageSize}`, "More cloudlets ›"),
+  ]);
   return {
     nodes: present([
       here.troubles.length > 0 && card("Faults and warnings", list(here.troubles.map((t) => make("li", "", make("strong", "when", t.node), judged(t.text, t.grave))), "")),
       card(`Hub ${here.hub}`, make("dl", "figures", ...figures(here).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))))),
       card(`${count(cloudlets.length, "cloudlet")}, ${troubled.length} needing attention`,
         make("p", "hint", "Bytes are this epoch's, and the budget holds each way. The backlog is the epochs since the cloudlet last counted, and its reports that are known to be in no ranking; queued bytes wait to reach it."),
-        table(["Cloudlet", "Latest ranking", "Link", "#Backlog", "#Queued", "#Received", "#Sent", "#Budget", "Used", "#Received in 24 h"], rows)),
+        table(["Cloudlet", "Latest ranking", "Link", "#Backlog", "#Queued", "#Received", "#Sent", "#Budget", "Used", "#Received in 24 h"], rows),
+        pages.length > 0 && make("p", "", ...joined(pages, " · "))),
     ]),
   };
 }
@@ -63,9 +74,10 @@ function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_wa
 /**
  * @param {CloudletStatus} c
  * @param {Backlog} owed
+ * @param {string} [idle] says for how long it has had no report, if that is suspect
  */
-function row({ id, name, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed) {
-  const start = [make("strong", "", name ? `${name} (${id})` : id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : ""), backlog > 0 || !!link?.limited)];
+function row({ id, name, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed, idle) {
+  const start = [make("strong", "", name ? `${name} (${id})` : id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : "") + (idle ? `, ${idle}` : ""), backlog > 0 || !!link?.limited || !!idle)];
   const reports = owed.cloudlets.find((c) => c.id === id)?.reports ?? 0;
   const behind = present([backlog > 0 && count(backlog, "epoch"), reports > 0 && count(reports, "report")]).join(", ") || "none";
   if (!link) return [...start, "unknown", behind, "", "", "", bytes(budget), "", ""];

@@ -8,6 +8,14 @@ const sameDayMs = 12 * 3600_000;
 // Any crowd has a few who deny what the rest report. Only from this share on is that worth a warning.
 const disputedShare = 0.05;
 
+// An announcement names so many events.
+const mostNamed = 5;
+
+// Making a format takes far longer than using it.
+const toMinute = new Intl.DateTimeFormat([], { timeStyle: "short", hourCycle: "h23" });
+const toSecond = new Intl.DateTimeFormat([], { timeStyle: "medium", hourCycle: "h23" });
+const day = new Intl.DateTimeFormat([], { dateStyle: "medium" });
+
 /** @type {Map<string, string>} by ID */
 let cloudletNames = new Map();
 /** @type {Map<string, string>} by ID */
@@ -45,8 +53,8 @@ export function duration(ms) {
  */
 export function clock(ms, now = Infinity) {
   const date = new Date(ms);
-  const time = date.toLocaleTimeString([], { timeStyle: date.getSeconds() ? "medium" : "short", hourCycle: "h23" });
-  return Math.abs(now - ms) < sameDayMs ? time : `${date.toLocaleDateString([], { dateStyle: "medium" })}, ${time}`;
+  const time = (date.getSeconds() ? toSecond : toMinute).format(date);
+  return Math.abs(now - ms) < sameDayMs ? time : `${day.format(date)}, ${time}`;
 }
 
 /**
@@ -55,6 +63,17 @@ export function clock(ms, now = Infinity) {
  */
 export function count(n, noun) {
   return `${n.toLocaleString()} ${noun}${n === 1 ? "" : "s"}`;
+}
+
+/**
+ * Names the first few of some things, and counts the rest.
+ * @template T
+ * @param {T[]} all
+ * @param {number} most
+ * @param {(item: T) => Node | string} name
+ */
+export function firstFew(all, most, name, separator = ", ") {
+  return [...joined(all.slice(0, most).map(name), separator), ...(all.length > most ? [` and ${(all.length - most).toLocaleString()} more`] : [])];
 }
 
 /** @param {number} n */
@@ -186,7 +205,7 @@ export function deed(action = "") {
  */
 export function announcement({ type, from = [], to = [], ruling, action, by, undoes, note }) {
   /** @param {string[]} ids */
-  const links = (ids) => joined(ids.map((id) => eventLink(id)), ", ");
+  const links = (ids) => firstFew(ids, mostNamed, (id) => eventLink(id));
   const author = by ? [", by ", isolated(by)] : [];
   if (type === "merge") return [...links(from.filter((id) => !to.includes(id))), " merged into ", ...links(to), ...author];
   if (type === "split") return [...links(from), " split into ", ...links(to), ...author];

@@ -1,0 +1,124 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"crest/internal/hub/access"
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/ranking"
+)
+
+const (
+	gravestScenes  = 5
+	worstDistricts = 3
+	// A wait raises a scene's urgency, so the gravest are worked out again after this long, even if no call has changed.
+	gravestLife = 15 * time.Second
+)
+
+// gravest has the gravest scenes that nobody has. A lean stream carries it, so that a thousand boards need not ask.
+type gravest struct {
+	Scenes []graveScene `json:"scenes"`
+	// Districts are those with the most such scenes.
+	Districts []string `json:"districts"`
+	Partial   bool     `json:"partial"`
+	// News counts the scenes that have a team, and something that no commander has seen.
+	News    int `json:"news"`
+	unowned int
+}
+
+// graveScene is as much of a shownScene as Live has.
+type graveScene struct {
+	ID         string            `json:"id"`
+	Title      string            `json:"title"`
+	Text       string            `json:"text"`
+	Location   *ranking.Location `json:"location"`
+	AtCloudlet bool              `json:"at_cloudlet,omitempty"`
+	District   string            `json:"district,omitempty"`
+	Urgency    int               `json:"urgency"`
+	Reasons    []string          `json:"reasons"`
+	Received   time.Time         `json:"received"`
+	Report     call.Report       `json:"report,omitempty"`
+}
+
+// gravestWatch keeps the gravest up to date for the readers of one sight.
+type gravestWatch struct {
+	reader access.Holder
+	known  atomic.Pointer[gravest]
+	// isWanted is set by each reader, and cleared by each pulse.
+	isWanted atomic.Bool
+	// first is closed after the first try.
+	first chan struct{}
+
+	mu      sync.Mutex
+	version uint64
+	at      time.Time
+}
+
+// gravestFor returns nil until they are known. Only a sight's first reader waits, briefly, so no ranking is held up.
+func (s *server) gravestFor(reader access.Holder) *gravest {
+	if s.Calls == nil {
+		return nil
+	}
+	key := sight{redacted: reader.Role.Redacted(), districts: strings.Join(reader.Districts, " ")}
+	kept, isKept := s.crier.gravest.LoadOrStore(key, &gravestWatch{reader: reader, first: make(chan struct{})})
+	w := kept.(*gravestWatch)
+	if w.isWanted.Store(true); !isKept {
+		go func() {
+			defer close(w.first)
+			s.renewGravest(w)
+		}()
+		select {
+		case <-w.first:
+		case <-time.After(countsPatience):
+		}
+	}
+	return w.known.Load()
+}
+
+// renewAllGravest also forgets each sight whose readers have gone.
+func (s *server) renewAllGravest() {
+	for key, kept := range s.crier.gravest.Range {
+		if w := kept.(*gravestWatch); w.isWanted.Swap(false) {
+			s.renewGravest(w)
+		} else {
+			s.crier.gravest.Delete(key)
+		}
+	}
+}
+
+func (s *server) renewGravest(w *gravestWatch) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	counts, _ := s.Calls.Counts()
+	if known := w.known.Load(); known != nil && !known.Partial && counts.Version == w.version && time.Since(w.at) < gravestLife {
+		return
+	}
+	w.version, w.at = counts.Version, time.Now()
+	page, err := s.scenePage(sceneQuery{reader: w.reader, SceneQuery: calls.SceneQuery{Districts: w.reader.Districts, Show: calls.Unowned, Limit: gravestScenes}})
+	if err != nil {
+		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, Districts: []string{}})
+		last.Partial = true
+		w.known.Store(&last)
+		return
+	}
+	found := &gravest{Scenes: []graveScene{}, Districts: []string{}, Partial: page.Partial, News: page.Counts.News, unowned: page.Counts.Unowned}
+	for _, one := range page.Scenes {
+		found.Scenes = append(found.Scenes, graveScene{one.ID, one.Title, one.Text, one.Location, one.AtCloudlet, one.District, one.Urgency, one.Reasons, one.Received, one.Report})
+	}
+	byNeed := slices.SortedFunc(maps.Keys(page.Districts), func(a, b string) int {
+		return cmp.Or(page.Districts[b].Unowned-page.Districts[a].Unowned, strings.Compare(a, b))
+	})
+	for _, id := range byNeed {
+		if id != "" && page.Districts[id].Unowned > 0 && len(found.Districts) < worstDistricts {
+			found.Districts = append(found.Districts, id)
+		}
+	}
+	w.known.Store(found)
+}
