@@ -86,6 +86,7 @@ type Conn struct {
 	lastSent  time.Time
 	held      bool // our budget is holding back ranking messages
 	peerHeld  bool
+	plainTo   time.Time // until when the ranking's urgent messages go without spare pieces
 	excusedTo time.Time // until when a budget may explain the peer's silence
 }
 
@@ -183,7 +184,8 @@ func (c *Conn) queue(id laneID, msg []byte, urgent bool) error {
 	if err := c.Err(); err != nil {
 		return err
 	}
-	err := c.lane(id).Queue(msg, urgent && !c.route.overTCP())
+	isPlain := c.route.overTCP() || id == rankingLane && time.Now().Before(c.plainTo)
+	err := c.lane(id).Queue(msg, urgent && !isPlain)
 	if errors.Is(err, lane.ErrOverflow) {
 		c.abort(err)
 	}

@@ -285,6 +285,9 @@ func (d *Dialer) link(t *target, id sessionID, k *keys, hubKey ed25519.PublicKey
 	t.hello = nil
 	for _, other := range d.targets {
 		if other.standby != nil && other.standby.hubKey.Equal(hubKey) {
+			if now := time.Now(); now.Sub(other.standby.copiedAt) < provePatience && d.flow.Crowd(now).Fleet > 0 {
+				conn.plainTo = now.Add(plainFor)
+			}
 			other.standby = nil
 		}
 	}

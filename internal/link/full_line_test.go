@@ -1,8 +1,11 @@
 package link
 
 import (
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -92,6 +95,61 @@ func TestWelcomesToAWholeFleetLeaveNoQueueOnTheHubsLine(t *testing.T) {
 		const span = 500 * time.Millisecond
 		if queue := airtime(c.line.down.busiest(span), thinLine.kbps*bytesPerKbit) - span; queue > 100*time.Millisecond {
 			t.Errorf("a heartbeat would have waited %v", queue)
+		}
+	})
+}
+
+// inlet notes the longest queue that what a hub reads would have made on its line.
+type inlet struct {
+	net.PacketConn
+	idleAt  time.Time
+	longest atomic.Int64
+}
+
+func (in *inlet) ReadFrom(buf []byte) (int, net.Addr, error) {
+	n, from, err := in.PacketConn.ReadFrom(buf)
+	in.idleAt = later(in.idleAt, time.Now()).Add(airtime(n+28, thinLine.upKbps*bytesPerKbit))
+	in.longest.Store(max(in.longest.Load(), int64(time.Until(in.idleAt))))
+	return n, from, err
+}
+
+func TestAFleetWhoseCopiesTheNewLeaderHasDoesNotSwampItsLine(t *testing.T) {
+	const resumed = 700
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c, hubs := r.behindThinLine(), &council{standsBy: true}
+		c.line.up.set(shape{})
+		successor := &inlet{PacketConn: r.network.open(hubPort+1, nil)}
+		hubs.ports[1] = must(openPort("", successor, r.hubKeyFile(1), r.fleet))
+		defer hubs.ports[1].Close()
+		for _, s := range r.sites {
+			s.restart(hubPort, hubPort+1, hubPort+2)
+			go func() {
+				for conn, err := s.dialer.Dial(t.Context()); err == nil; conn, err = s.dialer.Dial(t.Context()) {
+					_ = conn.SendUrgent(make([]byte, resumed))
+					<-conn.Done()
+				}
+			}()
+		}
+		r.elect(hubs, 0)
+		r.sleepToCut(2)
+		r.depose(hubs)
+		for _, s := range r.sites {
+			s.push(junk(1, 100))
+		}
+		time.Sleep(3 * time.Second)
+		synctest.Wait() // A reader that is under way would put the old value back.
+		successor.longest.Store(0)
+		r.elect(hubs, 1)
+		if copies := r.copiesWithin(5 * time.Second); len(copies) != len(r.sites) {
+			t.Fatalf("it has %d copies", len(copies))
+		}
+		for _, s := range r.sites {
+			if conn := s.dialer.conn(); conn == nil || conn.currentRoute().remote.Port() != hubPort+1 {
+				t.Fatalf("%s has not moved", s.ID)
+			}
+		}
+		if queue := time.Duration(successor.longest.Load()); queue > 200*time.Millisecond {
+			t.Errorf("its line had a queue of %v", queue)
 		}
 	})
 }

@@ -15,6 +15,9 @@ const (
 	// A hub that speaks first puts its welcome in front of so many packets, at most welcomeGap apart.
 	welcomeCopies = 3
 	welcomeGap    = 20 * time.Millisecond
+	// A cloudlet that is called in a standby session sends back most of a kilobyte. A hub's line is usually five times as wide inward as
+	// outward, so each call is followed by a gap of so many bytes. The fleet's answers then leave room for the other hubs'.
+	callGap = 2 * ackCost
 	// provePatience is how long it then waits for the cloudlet, unless that may stand in a queue.
 	provePatience = 12 * time.Second
 )
@@ -31,9 +34,9 @@ type hubEnd struct {
 	passed []sessionID
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
-	// began is when the Conn did, and provedAt when the cloudlet was first heard.
-	began, provedAt time.Time
-	withheld        withheld
+	// began is when the Conn did, calledAt when the hub first sent on it, and provedAt when the cloudlet was first heard.
+	began, calledAt, provedAt time.Time
+	withheld                  withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
 	askedDate   bool
@@ -146,6 +149,11 @@ func (e *hubEnd) clock(_ *lane.Packet, answers bool) time.Time {
 }
 
 func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
+	if e.calledAt.IsZero() {
+		if e.calledAt = time.Now(); e.waitsForKnock() {
+			c.flow.LeaveGap(e.calledAt, callGap)
+		}
+	}
 	isCopy := e.copies > 0
 	if isCopy {
 		e.copies--

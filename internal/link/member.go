@@ -201,10 +201,14 @@ func (m *member) speakFirst() {
 	if h.newest == 0 {
 		e.welcome = h.welcome
 	}
+	copied := h.copy()
+	if copied != nil { // No ranking waits for this link, so one packet will do.
+		e.copies = 0
+	}
 	conn := m.open(h, h.from, e)
 	conn.locked(func() {
-		if msg := h.copy(); msg != nil {
-			conn.put(controlLane, msg)
+		if copied != nil {
+			conn.put(controlLane, copied)
 		}
 		conn.wakeIn(0)
 	})

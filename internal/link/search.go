@@ -228,7 +228,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 	d.widen(now)
 	for _, t := range slices.Concat(d.targetsOfRound(now), d.hostsOfRound(now)) {
 		switch {
-		case s.rounds == 0 && v.proven && !v.unknown && d.knock(t): // Most likely a packet was lost.
+		case s.rounds < d.knockingRounds(now) && v.proven && !v.unknown && d.knock(t): // Most likely a packet was lost.
 		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
 			d.sendHello(t, s.rounds)
@@ -246,6 +246,15 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		s.helloAt = lane.Earlier(s.helloAt, first) // the first new port does not wait for a round
 	}
 	return s.helloAt
+}
+
+// knockingRounds is how many rounds of a search only knock where there is a standby session, which a new leader answers too.
+// In a large fleet they last about as long as an election, since its hellos would fill that leader's line.
+func (d *Dialer) knockingRounds(now time.Time) int {
+	if d.flow.Crowd(now).Fleet > 0 {
+		return quickRounds
+	}
+	return 1
 }
 
 // sendHello lets a process that has yet to link use the reserve of a spent budget, since it may be a clone. It leaves room for the proof.

@@ -44,6 +44,10 @@ const copySpread = 250 * time.Millisecond
 // A cloudlet looks for that timeout every lateGap, for lateFor.
 const lateGap, lateFor = 40 * time.Millisecond, 4 * time.Second
 
+// A large fleet that moves to a new leader repeats its answers there. With spare pieces, those would overflow that hub's line, and hold up
+// the few that it needs. So a cloudlet that has just sent that hub a copy sends none for plainFor.
+const plainFor = time.Second
+
 // standby is such a session at the cloudlet, under the Dialer's lock.
 type standby struct {
 	id     sessionID
@@ -51,6 +55,8 @@ type standby struct {
 	hubKey ed25519.PublicKey
 	madeAt time.Time
 	sent   uint64
+	// copiedAt is when a copy last left in it.
+	copiedAt time.Time
 }
 
 func (s *standby) seal(plain []byte) datagram {
@@ -140,6 +146,7 @@ func (c *Conn) CopyToSuccessor(msg []byte) {
 		if t == nil || !hasRoom || d.copies.Load() != serial {
 			return
 		}
+		t.standby.copiedAt = time.Now()
 		for _, part := range t.standby.sealCopy(serial, msg) {
 			d.sendTo(budget.Ranking, part, t)
 		}

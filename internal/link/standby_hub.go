@@ -131,10 +131,13 @@ func (hs handshakes) toSpeakBy() *handshake {
 	return hs[len(hs)-1]
 }
 
-// hasJustCalled reports whether a hello from that address has most likely crossed this hub's first word in a standby session.
+// hasJustCalled reports whether a hello from that address has most likely crossed this hub's first word in a standby session, or that has yet to leave.
 func (c *Conn) hasJustCalled(to route) (has bool) {
 	e := c.end.(*hubEnd)
-	c.locked(func() { has = e.waitsForKnock() && c.route == to && time.Since(e.began) < quickGap })
+	c.locked(func() {
+		isInLine := e.calledAt.IsZero() && c.flow.Waits()
+		has = e.waitsForKnock() && c.route == to && (isInLine || time.Since(later(e.began, e.calledAt)) < quickGap)
+	})
 	return has
 }
 

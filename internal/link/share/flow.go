@@ -143,6 +143,21 @@ func (f *Flow) Sent(now time.Time, ipBytes int) {
 	}
 }
 
+// Waits reports whether the flow stands in line.
+func (f *Flow) Waits() bool {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	return f.waits()
+}
+
+// LeaveGap keeps the node's own line idle for as long as so many bytes would take.
+func (f *Flow) LeaveGap(now time.Time, bytes int) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	l := f.exit.own
+	l.idleAt = later(l.idleAt, now).Add(l.airtime(int64(bytes)))
+}
+
 // Mark is how many bytes each of the flow's lines has been given.
 func (f *Flow) Mark() (m lane.Mark) {
 	f.exit.mu.Lock()
