@@ -69,8 +69,8 @@ Commits e4060a76 and 8ce5631a ran alternately, three times each, with three hubs
 
 So the standby, which met the daily goal on 100 cloudlets in virtual time, gains nothing here. That is not traced either.
 
-## What is not known
+## What was not known
 
-No logs were kept, and the cause is not traced. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
+[The cause was traced later](a-full-line.md). No logs were kept of these runs. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
 
 The wrong guess was that a tenth of the fleet, on lines of full size, says much about the whole.
