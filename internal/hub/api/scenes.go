@@ -19,8 +19,10 @@ import (
 const (
 	// A list gives at most mostListedHouseholds rows in all, and a scene by itself mostCalls.
 	mostListedHouseholds = 2000
-	mostNearby           = 20
-	mostTitleRunes       = 80
+	// Redacting a scene takes ten times as long as reading it, so such a page has at most mostRedactedScenes.
+	mostRedactedScenes = usualCalls
+	mostNearby         = 20
+	mostTitleRunes     = 80
 )
 
 var sceneParameters = []string{"show", "district", "owner", "households", "districts", "after", "limit"}
@@ -90,6 +92,8 @@ type nearbyScene struct {
 	ID    string `json:"id,omitempty"`
 	Title string `json:"title,omitempty"`
 	Owner string `json:"owner"`
+	// DistanceM is left out unless both have a position of their own.
+	DistanceM int64 `json:"distance_m,omitempty"`
 }
 
 type scenePage struct {
@@ -158,6 +162,8 @@ func (s *server) getScenes(r *http.Request) (any, error) {
 func (s *server) scenePage(q sceneQuery) (*scenePage, error) {
 	if q.Now = s.Now(); q.reader.Role == access.Crew {
 		q.Team = q.reader.Name
+	} else if q.reader.Role.Redacted() {
+		q.Limit = min(q.Limit, mostRedactedScenes)
 	}
 	found, err := s.Calls.Scenes(q.SceneQuery)
 	if err != nil {
@@ -251,7 +257,7 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	if households > 0 {
 		shown.Households = rows
 	}
-	shown.Nearby, err = s.showNearby(found.Nearby, reader, now)
+	shown.Nearby, err = s.showNearby(found, reader, now)
 	return shown, err
 }
 
@@ -292,12 +298,15 @@ func teamsOf(one *scene.Scene, reader access.Holder) []string {
 	return teams
 }
 
-// showNearby puts those with a team first. A redacted reader gets none, since they would tell who shares a device.
-func (s *server) showNearby(nearby []*scene.Scene, reader access.Holder, now time.Time) (shown []nearbyScene, _ error) {
+// showNearby puts those with a team first, and then the nearest. A redacted reader gets none, since they would tell who shares a device.
+func (s *server) showNearby(found calls.FoundScene, reader access.Holder, now time.Time) (shown []nearbyScene, _ error) {
 	if reader.Role.Redacted() {
 		return nil, nil
 	}
-	slices.SortStableFunc(nearby, func(a, b *scene.Scene) int { return len(b.Teams) - len(a.Teams) })
+	nearby, here := found.Nearby, found.Anchor()
+	slices.SortStableFunc(nearby, func(a, b *scene.Scene) int {
+		return cmp.Or(len(b.Teams)-len(a.Teams), cmp.Compare(here.At.Distance(a.Anchor().At), here.At.Distance(b.Anchor().At)))
+	})
 	for _, other := range nearby[:min(len(nearby), mostNearby)] {
 		var named nearbyScene
 		if isOwnScene(other, reader.Districts) && (reader.Role != access.Crew || other.Has(reader.Name)) {
@@ -306,6 +315,9 @@ func (s *server) showNearby(nearby []*scene.Scene, reader access.Holder, now tim
 				return nil, err
 			}
 			named = nearbyScene{ID: other.ID(), Title: titleOf(anchor)}
+			if there := other.Anchor(); here.ErrorM > 0 && there.ErrorM > 0 {
+				named.DistanceM = max(here.At.Distance(there.At), 1)
+			}
 		}
 		if len(other.Teams) == 0 && named.ID != "" {
 			shown = append(shown, named)

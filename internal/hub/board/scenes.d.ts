@@ -31,5 +31,5 @@ interface Scene {
   unread?: string[];
   households?: Call[];
   crews?: string[];
-  nearby?: { id?: string; title?: string; owner: string }[];
+  nearby?: { id?: string; title?: string; owner: string; distance_m?: number }[];
 }

@@ -2,6 +2,7 @@ package calls
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,10 +43,9 @@ type grouping struct {
 	set   *scene.Set
 	// isPartial means that it has left out rows, since they were too many.
 	isPartial bool
-	// order has every scene, by its rank at orderedAt. owned has those with a team.
+	// order has every scene, by its rank at orderedAt.
 	order     []ranked
 	orderedAt time.Time
-	owned     []*scene.Scene
 	// tallies go by district. They are nil until somebody asks, and after any change.
 	tallies map[home]*SceneCounts
 }
@@ -96,38 +96,89 @@ func (r *Register) withScenes(x index, use func(*grouping) error) error {
 	at := x.storedHead().Counts
 	known := g.homes
 	g.homes = nil // A read that fails halfway leaves it to be read again.
-	if known == nil || !known.fits(now, site) || g.isPartial && g.set.Len() < mostGrouped/2 {
+	switch {
+	case known == nil || g.isPartial && g.set.Len() < mostGrouped/2:
 		known = newHomes(now, site)
 		if err := g.readAll(x, known, r.isAwaitedForSwap); err != nil {
 			return err
 		}
 		g.version.Store(at.Version)
-	} else if at.Version > g.version.Load() {
+	case at.Version >= g.version.Load():
+		if !known.fits(now, site) {
+			onlyListed := known.hasBordersAndSites(now, site)
+			known = newHomes(now, site)
+			g.readMoved(x, known, onlyListed)
+		}
 		g.readChanges(x, known)
 		g.version.Store(at.Version)
 	}
 	g.homes = known
+	g.regroup()
 	return use(g)
 }
 
-func (g *grouping) readAll(x index, h *homes, mustStop func() bool) error {
-	g.set, g.order, g.isPartial = scene.NewSet(), nil, false
+// listed goes through the rows that may be in scenes, the most urgent of each line first.
+func (x index) listed(yield func(*listing) bool) {
+	var b brief
 	for _, line := range groupedLines {
 		for stored := range x.scan(key(urgentTable, line), nil, true) {
-			if mustStop() {
-				return ErrBehind
-			}
-			var b brief
-			decode(stored.Value(), b.code)
-			if hasDecisions := func() bool { return len(x.row(b.Row).Decisions) > 0 }; g.set.Len() < mostGrouped || hasDecisions() {
-				g.set.Put(b.Row, x.memberOf(b.Row, h))
-			} else {
-				g.isPartial = true
+			if decode(stored.Value(), b.code); !yield(&b.listing) {
+				return
 			}
 		}
 	}
-	g.regroup()
+}
+
+func (g *grouping) readAll(x index, h *homes, mustStop func() bool) error {
+	const betweenChecks = 2000
+	g.set, g.order, g.tallies, g.isPartial = scene.NewSet(), nil, nil, false
+	var rows []uint64
+	for l := range x.listed {
+		if mayHaveOwner := func() bool { return len(x.row(l.Row).Decisions) > 0 }; len(rows) < mostGrouped || mayHaveOwner() {
+			rows = append(rows, l.Row)
+		} else if g.isPartial = true; mustStop() {
+			return ErrBehind
+		}
+	}
+	slices.Sort(rows) // which is the order of the store
+	for some := range slices.Chunk(rows, betweenChecks) {
+		if mustStop() {
+			return ErrBehind
+		}
+		g.read(x, some, h)
+	}
 	return nil
+}
+
+func (g *grouping) read(x index, rows []uint64, h *homes) {
+	type job struct {
+		row    uint64
+		member *scene.Member
+	}
+	jobs := make([]*job, len(rows))
+	for i, row := range rows {
+		jobs[i] = &job{row: row}
+	}
+	inParallel(jobs, func(_ int, j *job) { j.member = x.memberOf(j.row, h) })
+	for _, j := range jobs {
+		g.set.Put(j.row, j.member)
+	}
+}
+
+// readMoved reads the rows that new rules put in another place or district. A new gazetteer moves only those at a listed place.
+func (g *grouping) readMoved(x index, h *homes, onlyListed bool) {
+	var moved []uint64
+	for l := range x.listed {
+		if onlyListed && l.Listed == "" {
+			continue
+		}
+		if was, now := g.set.Member(l.Row), (&scene.Member{}); was != nil {
+			if h.place(now, l); now.At != was.At || now.District != was.District || now.Anywhere != was.Anywhere {
+				moved = append(moved, l.Row)
+			}
+		}
+	}
+	g.read(x, moved, h)
 }
 
 func (g *grouping) readChanges(x index, h *homes) {
@@ -140,13 +191,10 @@ func (g *grouping) readChanges(x index, h *homes) {
 			changed[row] = true
 		}
 	}
-	for row := range changed {
-		g.set.Put(row, x.memberOf(row, h))
-	}
+	g.read(x, slices.Collect(maps.Keys(changed)), h)
 	if g.set.Len() > mostGrouped+mostGrouped/8 {
 		g.dropLeastUrgent()
 	}
-	g.regroup()
 }
 
 func (g *grouping) dropLeastUrgent() {
@@ -163,6 +211,9 @@ func compareRanks(a, b ranked) int { return a.Compare(b.Rank) }
 // regroup merges the scenes that have changed into the order.
 func (g *grouping) regroup() {
 	ended, made := g.set.Regroup()
+	if len(ended)+len(made) == 0 {
+		return
+	}
 	for _, s := range ended {
 		i, _ := slices.BinarySearchFunc(g.order, ranked{Rank: s.RankAt(g.orderedAt)}, compareRanks)
 		g.order[i].Scene = nil
@@ -183,12 +234,7 @@ func (g *grouping) regroup() {
 		copy(g.order[at+i+1:], g.order[at:kept])
 		g.order[at+i], kept = s, at
 	}
-	g.owned, g.tallies = g.owned[:0], nil
-	for i := range g.order {
-		if g.order[i].hasTeam {
-			g.owned = append(g.owned, g.order[i].Scene)
-		}
-	}
+	g.tallies = nil
 }
 
 // orderAt returns the scenes by their ranks at a time. It keeps that order unless it is for a later page.
@@ -233,11 +279,7 @@ func placedMember(r *row, q *quoter, h *homes) *scene.Member {
 	if r.Follows != 0 {
 		m.Ties = append(m.Ties, r.Follows)
 	}
-	if at := h.where.positionOf(&r.listing); at != nil {
-		m.At, m.District = *at, h.rules.Districts.HomeOf(*at)
-	} else {
-		m.Anywhere, m.Cloudlet = true, r.listing.Producer
-	}
+	h.place(m, &r.listing)
 	if isAtCloudlet := r.AtSite || !r.listing.Placed || relocate(h.where.Places, r.listing.Listed, r.listing.At) == nil; isAtCloudlet {
 		m.ErrorM = 0
 	}

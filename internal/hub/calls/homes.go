@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
+	"crest/internal/model/scene"
 )
 
 // homes finds the rows' districts by some rules.
@@ -23,19 +24,28 @@ func newHomes(now *rules.Rules, site func(producer string) *geo.Point) *homes {
 // fits reports whether some rules put every row where these do. Most rulings move none.
 func (h *homes) fits(now *rules.Rules, site func(producer string) *geo.Point) bool {
 	known := now == h.rules || now == h.fitting.Load()
-	fits := known || now.Districts == h.rules.Districts && h.hasSites(now, site) && now.Gazetteer() == h.where.Places
+	fits := known || h.hasBordersAndSites(now, site) && now.Gazetteer() == h.where.Places
 	if fits {
 		h.fitting.Store(now)
 	}
 	return fits
 }
 
-// hasSites also notices a cloudlet that has moved and come back, which has no one site from then on.
-func (h *homes) hasSites(now *rules.Rules, site func(producer string) *geo.Point) bool {
+// hasBordersAndSites also notices a cloudlet that has moved and come back, which has no one site from then on.
+func (h *homes) hasBordersAndSites(now *rules.Rules, site func(producer string) *geo.Point) bool {
 	for id := range now.Sites {
 		if site(id) == nil && h.where.Site(id) != nil {
 			return false
 		}
 	}
-	return maps.Equal(now.Sites, h.rules.Sites)
+	return now.Districts == h.rules.Districts && maps.Equal(now.Sites, h.rules.Sites)
+}
+
+// place gives a member the position and the district of its listing.
+func (h *homes) place(m *scene.Member, l *listing) {
+	if at := h.where.positionOf(l); at != nil {
+		m.At, m.District = *at, h.rules.Districts.HomeOf(*at)
+	} else {
+		m.Anywhere, m.Cloudlet = true, l.Producer
+	}
 }

@@ -143,7 +143,7 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 				if s := &order[i]; !keeps(s) {
 					continue
 				} else if len(page.Scenes) < q.Limit {
-					page.Scenes = append(page.Scenes, g.found(s.Scene, g.owned))
+					page.Scenes = append(page.Scenes, g.found(s.Scene, true))
 				} else {
 					page.Next = sceneBookmark{b.began, s.Rank}.String()
 				}
@@ -155,8 +155,8 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 	return page, err
 }
 
-func (g *grouping) found(s *scene.Scene, among []*scene.Scene) FoundScene {
-	found := FoundScene{Scene: s, Nearby: g.set.Nearby(s, among)}
+func (g *grouping) found(s *scene.Scene, onlyOwned bool) FoundScene {
+	found := FoundScene{Scene: s, Nearby: g.set.Nearby(s, onlyOwned)}
 	for _, m := range s.Members {
 		if g.set.IsGuest(m.Row) {
 			found.Guests = append(found.Guests, m.Row)
@@ -230,11 +230,7 @@ func (r *Register) Scene(id string) (found FoundScene, _ error) {
 			if s == nil {
 				return ErrNoScene
 			}
-			all := make([]*scene.Scene, len(g.order))
-			for i := range g.order {
-				all[i] = g.order[i].Scene
-			}
-			found = g.found(s, all)
+			found = g.found(s, false)
 			return nil
 		})
 	})
@@ -301,7 +297,7 @@ func (g *grouping) checkTeams(x index, rows []call.Sight, known []string) error 
 			continue
 		}
 		checked[s] = true
-		for _, there := range append([]*scene.Scene{s}, g.set.Nearby(s, g.owned)...) {
+		for _, there := range append([]*scene.Scene{s}, g.set.Nearby(s, true)...) {
 			for _, team := range there.Teams {
 				if !slices.ContainsFunc(known, func(other string) bool { return scene.SameTeam(team, other) }) {
 					known, others = append(known, team), append(others, team)

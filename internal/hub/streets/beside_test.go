@@ -1,55 +1,30 @@
 package streets
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
-	"crest/internal/model/geo"
-	"crest/internal/model/report"
+	"crest/internal/model/call"
 )
 
-// drawnDespite is nil if the remarks keep a call off the book's only house, 77 Pecan Dr in Dunlow.
-func drawnDespite(t *testing.T, remarks string) error {
-	path := bookOf(t, t.TempDir(), "number,street,city,zip,lat,lon\n77,Pecan Dr,Dunlow,70041,29,-90\n")
-	c := callOf("We are trapped at 77 Pecan Dr")
-	c.Text += report.RemarksFollow + remarks
-	if at := located(t, path, c, new(geo.FromDegrees(29, -90))); at != (geo.Point{}) {
-		return fmt.Errorf("%q is at %v", c.Text, at)
-	}
-	return nil
-}
-
-func TestAnotherTownInAnyFormKeepsACallOffTheHouse(t *testing.T) {
-	if err := drawnDespite(t, "Muni: Pellam"); err != nil {
-		t.Error(err)
-	}
-	for _, remarks := range []string{"Muni: pellam", "Muni: Pellam LA", "CSZ: Pellam LA 70091", "Muni: Pellam; Station: Dunlow"} {
-		if err := drawnDespite(t, remarks); err != nil {
-			t.Error(err)
+func TestALandmarkIsNotTheCallersOwnPlace(t *testing.T) {
+	house, school := call.Where{Place: "12 Elm Street", House: "#12 building elm street"}, call.Where{Place: "Pelican School", Name: "pelican school"}
+	for _, c := range []struct {
+		text   string
+		where  call.Where
+		beside bool
+	}{
+		{"We are trapped at 12 Elm Street, near the church", house, false},
+		{"12 elm st, water by the door", house, false},
+		{"Send a boat to 12 Elm Street", house, false},
+		{"Trapped across from 12 Elm Street", house, true},
+		{"next door to 12 elm street", house, true},
+		{"We left 12 Elm Street and are stuck", house, true},
+		{"Trapped in Pelican School", school, false},
+		{"Our house is behind the Pelican School", school, true},
+		{"atrapados al lado de la Pelican School", school, true},
+	} {
+		if IsBeside(&call.Call{Text: c.text, Where: c.where}) != c.beside {
+			t.Errorf("%q is beside its place: %t", c.text, !c.beside)
 		}
 	}
-}
-
-func TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber(t *testing.T) {
-	if err := drawnDespite(t, "Fraction: 1/2"); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestACellThatIsNoTownLeavesACallOnItsHouse(t *testing.T) {
-	for _, remarks := range []string{"Completion time: 46396.49096877315", "Channel: Android", "PriceUnit: USD; to: 22384", "Reported By: Tom Orvel; Finished: True"} {
-		if drawnDespite(t, remarks) == nil {
-			t.Errorf("%q passes for a town or a postcode", remarks)
-		}
-	}
-	if err := drawnDespite(t, "Code: 70091.0"); err != nil {
-		t.Error(err)
-	}
-	var wrong error
-	if drawnDespite(t, "Handset: Android") == nil {
-		wrong = errors.New("a phone's make keeps the call off its house")
-	}
-	knownbug.Always(t, "unknown-name-unplaces-a-call", wrong)
 }

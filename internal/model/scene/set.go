@@ -18,6 +18,7 @@ type Set struct {
 	buckets map[bucketKey]*bucket
 	// changed has the buckets whose scenes must be made again.
 	changed map[bucketKey]bool
+	nearby  nearbyIndex
 }
 
 type entry struct {
@@ -28,9 +29,9 @@ type entry struct {
 	scene *Scene
 }
 
-// bucketKey is a Spot's key, or else the number of a row that has none.
+// bucketKey has a Spot's key, or else the number of a row that has none.
 type bucketKey struct {
-	key      uint64
+	key, row uint64
 	district string
 	anywhere bool
 }
@@ -42,7 +43,7 @@ type bucket struct {
 
 // NewSet returns an empty Set.
 func NewSet() *Set {
-	return &Set{members: map[uint64]*entry{}, byID: map[string]uint64{}, tiedBy: map[uint64][]uint64{}, buckets: map[bucketKey]*bucket{}, changed: map[bucketKey]bool{}}
+	return &Set{members: map[uint64]*entry{}, byID: map[string]uint64{}, tiedBy: map[uint64][]uint64{}, buckets: map[bucketKey]*bucket{}, changed: map[bucketKey]bool{}, nearby: nearbyIndex{}}
 }
 
 // Len counts the members.
@@ -88,8 +89,8 @@ func (s *Set) enter(e *entry) {
 	if e.host = s.hostOf(e.Member); e.host != nil {
 		lead = e.host
 	}
-	if e.in = (bucketKey{lead.key(), lead.District, lead.Anywhere}); e.in.key == 0 {
-		e.in.key = lead.Row
+	if e.in = (bucketKey{lead.key(), 0, lead.District, lead.Anywhere}); e.in.key == 0 {
+		e.in.row = lead.Row
 	}
 	if s.buckets[e.in] == nil {
 		s.buckets[e.in] = &bucket{}
@@ -130,6 +131,7 @@ func (s *Set) Regroup() (ended, made []*Scene) {
 		}
 	}
 	s.changed = map[bucketKey]bool{}
+	s.nearby.replace(ended, made)
 	return ended, made
 }
 
@@ -164,6 +166,14 @@ func (s *Set) Of(row uint64) *Scene {
 	return nil
 }
 
+// Member returns nil for a row that the set lacks.
+func (s *Set) Member(row uint64) *Member {
+	if e := s.members[row]; e != nil {
+		return e.Member
+	}
+	return nil
+}
+
 // RowOf returns the number of the member that has an ID.
 func (s *Set) RowOf(id string) (row uint64, found bool) {
 	row, found = s.byID[id]
@@ -172,7 +182,7 @@ func (s *Set) RowOf(id string) (row uint64, found bool) {
 
 // At returns the scene at the place of a row that is not in the set, or nil.
 func (s *Set) At(m *Member) *Scene {
-	b := s.buckets[bucketKey{m.key(), m.District, m.Anywhere}]
+	b := s.buckets[bucketKey{m.key(), 0, m.District, m.Anywhere}]
 	if b == nil {
 		return nil
 	}
@@ -192,20 +202,4 @@ func (s *Set) Members() (all []*Member) {
 		all = append(all, e.Member)
 	}
 	return all
-}
-
-// Nearby returns those of some scenes that may be the same place as one: by a like address, by their pins, or by their device.
-func (s *Set) Nearby(one *Scene, among []*Scene) (found []*Scene) {
-	var tied []*Scene
-	for _, m := range one.Members {
-		for _, e := range s.tiesOf(m) {
-			tied = append(tied, e.scene)
-		}
-	}
-	for _, other := range among {
-		if other != one && (one.Anchor().mayBe(&other.Anchor().Spot) || slices.Contains(tied, other)) {
-			found = append(found, other)
-		}
-	}
-	return found
 }

@@ -18,7 +18,8 @@ const (
 	// sameTownM is how far from its cloudlet the place of a call without a position is taken to be.
 	sameTownM = 5000
 	// namesakeM is how far apart two scenes of one address or name are still pointed out to each other.
-	namesakeM = 20_000
+	// Those who have fled write from much further away, so that is fledM if either has no exact position.
+	namesakeM, fledM = 20_000, 200_000
 )
 
 // Spot is what a row says of its place.
@@ -86,7 +87,8 @@ func (s *Spot) takes(other *Spot) bool {
 func (s *Spot) mayBe(other *Spot) bool {
 	sameHouse := s.House != 0 && s.House == other.House
 	if sameHouse || s.Building != 0 && s.Building == other.Building {
-		return s.isWithin(namesakeM, other)
+		mayHaveFled := (!s.isExact() || !other.isExact()) && !s.contradicts(other)
+		return s.isWithin(namesakeM, other) || mayHaveFled && s.isWithin(fledM, other)
 	}
 	otherHouse := s.House != 0 && other.House != 0 && !s.Beside && !other.Beside
 	return !otherHouse && s.isExact() && other.isExact() && s.isWithin(call.SpotM+s.slackM()+other.slackM(), other)

@@ -10,7 +10,7 @@
         - {name: households, in: query, description: "How many rows of each scene to give, the gravest first. A page has at most 2,000.", schema: {type: integer, default: 0}}
         - {name: districts, in: query, allowEmptyValue: true, description: Also give each district's counts., schema: *string}
         - *after
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
+        - {name: limit, in: query, description: "A viewer's page has at most 200.", schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Scenes"}}}}
         "304": *unchanged

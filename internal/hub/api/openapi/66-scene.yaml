@@ -53,4 +53,4 @@
         nearby:
           type: array
           description: Up to 20 scenes that may be the same place. A list gives only those with an owner, and one that the token may not read has only that. Never for a viewer.
-          items: {type: object, required: [owner], properties: {id: *string, title: *string, owner: *string}}
+          items: {type: object, required: [owner], properties: {id: *string, title: *string, owner: *string, distance_m: *integer}}

@@ -16,6 +16,9 @@ export const sightOf = (c) => ({ seen: c.version, seen_of: c.version_of ?? 0 });
  */
 export const sameTeam = (a, b) => a.replaceAll(" ", "").toLowerCase() === b.replaceAll(" ", "").toLowerCase();
 
+/** @param {number | undefined} metres */
+export const away = (metres) => (metres ? `, ${metres < 1000 ? `${metres} m` : `${Math.round(metres / 1000)} km`} away` : "");
+
 export const unplacedWords = "It gives no place, and may be elsewhere. The same device called about this one.";
 
 /**

@@ -2,7 +2,7 @@
 
 import { leftOut, row, saveButtons, unheard, whereOf } from "./calls.js";
 import { button, card, isolated, joined, keyed, link, list, make, present } from "./dom.js";
-import { withoutRepeats } from "./households.js";
+import { away, withoutRepeats } from "./households.js";
 import { Refusal } from "./hub.js";
 import { assignScene, decideOnScene } from "./several.js";
 import { pleasWarning } from "./tally.js";
@@ -70,8 +70,8 @@ async function oneScene(board, id) {
   const call = "C-" + id.slice(2);
   if (!s) return { nodes: [make("p", "notice", "No call of this scene is open. ", link("#/calls/" + call, `Read ${call}`), ", or go to ", link("#/scenes", "the other scenes"), ".")] };
   const households = (s.households ?? []).toSorted((a, b) => Number(!!s.unread?.includes(b.id)) - Number(!!s.unread?.includes(a.id)));
-  const nearby = (s.nearby ?? []).map(({ id, title = "", owner }) =>
-    make("li", "", make("span", "grow", id ? link("#/scenes/" + id, isolated(title)) : "A scene in another district"), owner ? make("span", "mark ruled", isolated(owner)) : make("span", "hint", "nobody has it")));
+  const nearby = (s.nearby ?? []).map(({ id, title = "", owner, distance_m: metres }) =>
+    make("li", "", make("span", "grow", id ? link("#/scenes/" + id, isolated(title)) : "A scene in another district", away(metres)), owner ? make("span", "mark ruled", isolated(owner)) : make("span", "hint", "nobody has it")));
   return {
     hash: "#/scenes/" + s.id,
     calls: [asPin(s)],

@@ -3,7 +3,7 @@
 import { leftOut } from "./calls.js";
 import { author } from "./decisions.js";
 import { button, isolated, make, toast } from "./dom.js";
-import { chooser, sameTeam, sightOf } from "./households.js";
+import { away, chooser, sameTeam, sightOf } from "./households.js";
 import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
 import { count, messageOf } from "./words.js";
@@ -67,7 +67,7 @@ export async function assignScene(board, id, from) {
   const [owner = "", teams, nearby] = [scene?.owner, scene?.teams ?? (scene?.owner ? [scene.owner] : []), scene?.nearby?.filter((n) => n.owner) ?? []];
   const warning = [
     teams.length > 0 && `${teams.join(" and ")} ${teams.length > 1 ? "have" : "has"} this scene already. Another name takes it from them: tell them so.`,
-    ...nearby.map((n) => `${n.owner} has ${n.title ? `“${n.title}”` : "a scene in another district"}, which may be the same place.`),
+    ...nearby.map((n) => `${n.owner} has ${n.title ? `“${n.title}”` : "a scene in another district"}${away(n.distance_m)}, which may be the same place.`),
   ].filter(Boolean).join(" ");
   const { details, chosen, recount } = chooser(calls, { unplaced: scene?.unplaced });
   const effect = "The owner stays with the scene, even if its callers write again. A crew's token of that name sees it. Leave it empty for nobody.";
