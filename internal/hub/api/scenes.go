@@ -307,7 +307,13 @@ func (s *server) showNearby(found calls.FoundScene, reader access.Holder, now ti
 	slices.SortStableFunc(nearby, func(a, b *scene.Scene) int {
 		return cmp.Or(len(b.Teams)-len(a.Teams), cmp.Compare(here.At.Distance(a.Anchor().At), here.At.Distance(b.Anchor().At)))
 	})
-	for _, other := range nearby[:min(len(nearby), mostNearby)] {
+	for i, other := range nearby {
+		isUnnamed := func(team string) bool {
+			return !slices.ContainsFunc(shown, func(n nearbyScene) bool { return n.Owner == team })
+		}
+		if i >= mostNearby && !slices.ContainsFunc(other.Teams, isUnnamed) { // An assignment must name every team.
+			continue
+		}
 		var named nearbyScene
 		if isOwnScene(other, reader.Districts) && (reader.Role != access.Crew || other.Has(reader.Name)) {
 			anchor, err := s.anchorOf(other, reader, now)

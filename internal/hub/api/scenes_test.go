@@ -112,7 +112,7 @@ func TestASecondTeamIsSentOnlyAfterAWarning(t *testing.T) {
 	h := elmStreet(t)
 	before := h.scene(token, "S-p0-1")
 	h.mustDecide(apitest.CommanderToken, "S-p0-1", sendBoat3)
-	wantRefusal(t, h.decideOn(token, before, `"owner": "Boat 5"`), http.StatusConflict, "Boat 3 has been sent")
+	wantRefusal(t, h.decideOn(token, before, `"owner": "Boat 5"`), http.StatusConflict, "has been given to Boat 3")
 
 	lookingOn := apitest.AtElm(5, 12)
 	lookingOn.Text = "People are trapped in the house behind 12 Elm Street"
@@ -229,4 +229,19 @@ func TestAViewerGetsScenesRedacted(t *testing.T) {
 		}
 	}
 	wantRefusal(t, h.as(apitest.ViewerToken, http.MethodGet, "/v1/scenes?owner=Ana", ""), http.StatusForbidden, "observer")
+}
+
+func TestAWarningNamesEveryTeamThatAnAssignmentMustKnowOf(t *testing.T) {
+	h := newHub(t)
+	for seq := uint64(1); seq <= 30; seq++ {
+		pin := apitest.AtElm(seq, 12)
+		pin.Place, pin.House = "", ""
+		h.Call("p0", pin)
+		var teams []string
+		for _, near := range decode[struct{ Nearby []struct{ Owner string } }](t, h.get(fmt.Sprint("/v1/scenes/S-p0-", seq))).Nearby {
+			teams = append(teams, near.Owner)
+		}
+		despite, _ := json.Marshal(teams)
+		h.mustDecide(token, fmt.Sprint("S-p0-", seq), fmt.Sprintf(`"owner": "Boat %d", "despite": %s`, seq, despite))
+	}
 }

@@ -54,7 +54,7 @@ func TestFivePhonesMakeOneSceneAndASecondBoatIsWarnedOf(t *testing.T) {
 	colleague.sees("#toast", "6 calls given to Boat 3")
 
 	b.assign("Boat 5")
-	b.sees("#toast", "Boat 3 has been sent to this place")
+	b.sees("#toast", "has been given to Boat 3")
 	b.click(".scene button", "Assign")
 	b.sees("#question .warning", "Boat 3 has this scene already")
 	b.screenshot("second-team.png")

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -185,11 +186,8 @@ func (g *grouping) readChanges(x index, h *homes) {
 	changed := map[uint64]bool{}
 	for _, stored := range x.logAfter(changedTable, g.version.Load()) {
 		var l logged
-		if decode(stored, l.code); l.Row != 0 {
-			changed[l.Row] = true
-		} else if row, wasGrouped := g.set.RowOf(l.ID); wasGrouped {
-			changed[row] = true
-		}
+		decode(stored, l.code)
+		changed[cmp.Or(l.Row, l.Former)] = true
 	}
 	g.read(x, slices.Collect(maps.Keys(changed)), h)
 	if g.set.Len() > mostGrouped+mostGrouped/8 {

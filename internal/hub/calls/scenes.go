@@ -25,8 +25,8 @@ var (
 type SecondTeamError struct{ Teams []string }
 
 func (e *SecondTeamError) Error() string {
-	return fmt.Sprintf("%s has been sent to this place or to one that may be the same, so nothing was changed; read it again, and confirm that another team is to go",
-		strings.Join(e.Teams, ", and "))
+	return fmt.Sprintf("this place, or one that may be the same, has been given to %s, so nothing was changed; read it again, and confirm that another team is to go",
+		strings.Join(e.Teams, " and "))
 }
 
 // Show chooses scenes by whether they have a team.

@@ -114,7 +114,7 @@ func (s *shiftAtADesk) act(t *rapid.T, now time.Time) {
 	for _, row := range was {
 		is := check(s.Row(row.ID, 0, 0))
 		wasRead := slices.ContainsFunc(s.read, func(seen call.Sight) bool { return seen.ID == row.ID })
-		if !wasRead && (is.ID == row.ID && is.Owner != row.Owner || is.State == call.Closed && row.State != call.Closed) {
+		if !wasRead && (is.Owner != row.Owner || is.State == call.Closed && row.State != call.Closed) {
 			t.Fatalf("%+v on %v has changed %+v to %+v", d, s.read, row, is)
 		}
 		if !slices.Contains(coverage.Covered, row.ID) {
@@ -154,7 +154,8 @@ func TestScenesAreAViewOfTheRowsThroughAnyShift(t *testing.T) {
 		now := noon
 		for _, m := range rapid.Permutation(scenetest.Readings(t)).Draw(t, "order") {
 			check(s.journal.AddCalls(entryOf(m)))
-			if now = now.Add(7 * time.Minute); m.PrecisionM > 0 && rapid.IntRange(0, 5).Draw(t, "border") == 0 {
+			now = slices.MaxFunc([]time.Time{now, m.Received}, time.Time.Compare).Add(7 * time.Minute)
+			if m.PrecisionM > 0 && rapid.IntRange(0, 5).Draw(t, "border") == 0 {
 				s.rules = &rules.Rules{Districts: twoBands(m.At, rapid.Int64Range(-100, 100).Draw(t, "east"))}
 			}
 			for range rapid.IntRange(0, 2).Draw(t, "acts") {

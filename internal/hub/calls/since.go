@@ -20,25 +20,25 @@ type Changes struct {
 	Next string
 }
 
-// logged is a row's change, or with no Row the end of its ID.
+// logged is a row's change. With no Row, it means that the row Former has lost its ID.
 type logged struct {
-	ID  string
-	Row uint64
+	ID          string
+	Row, Former uint64
 }
 
 func (l *logged) code(c coder) {
 	texts(c, &l.ID)
-	numbers(c, &l.Row)
+	hashes(c, &l.Row, &l.Former)
 }
 
 // noteChange gives a row the present version.
 func (ed *editor) noteChange(e *edit) {
 	if e.was != nil && (e.Parts == 0 || e.ID != e.was.ID) {
-		ed.log(changedTable, ed.head.Counts.Version, (&logged{ID: e.was.ID}).code)
+		ed.log(changedTable, ed.head.Counts.Version, (&logged{ID: e.was.ID, Former: e.number()}).code)
 		ed.head.Counts.Version++
 	}
 	if e.Changed = ed.head.Counts.Version; e.Parts > 0 {
-		ed.log(changedTable, e.Changed, (&logged{e.ID, e.number()}).code)
+		ed.log(changedTable, e.Changed, (&logged{ID: e.ID, Row: e.number()}).code)
 	}
 }
 

@@ -25,6 +25,8 @@ type CallList struct {
 	Version int
 	// Views has the rows of one moment by their IDs, as each way of asking gave them.
 	Views map[string]map[string]CallStanding
+	// Scenes are those of the same moment as the Views, or nil if the rows have changed since.
+	Scenes []CallScene
 	// Failure says why there are no Views, unless the rows only kept changing.
 	Failure string `json:",omitempty"`
 }
@@ -106,6 +108,7 @@ func (j *judge) checkCalls() {
 		}
 		first := j.whole.CallLists[0]
 		j.checkHistories(r, first)
+		j.checkScenes(r, first)
 		j.checkMentions(r)
 		j.checkLaterWords(r, owed)
 		j.checkPossiblePleas(r)

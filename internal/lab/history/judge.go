@@ -79,6 +79,8 @@ type Verdict struct {
 	Quarrels int
 	// Rescues counts those that nobody else decided on.
 	Rescues int
+	// Scenes counts those that each hub listed at the end, and Missions the rows that only a commander and a crew decided on.
+	Scenes, Missions int
 	// Cuts counts the producers whose cuts were placed, Owed the reports that some ranking had to count, and Named the ranked IDs.
 	Cuts, Owed, Named int
 	// Forks counts the replaced logs and Clones after which a ranking was read. Clones counts only those that the hubs had to notice.
@@ -136,6 +138,7 @@ func Judge(r *Record) Verdict {
 	j.checkOriginals()
 	j.checkCalls()
 	j.checkRescues()
+	j.checkMissions()
 	j.checkRejections()
 	j.checkLists()
 	j.checkAnswers()

@@ -24,6 +24,7 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions, %d readings of later words and %d boats from sites\n", v.Calls, len(r.CallDecisions), v.LaterWords, v.Rescues)
+	fmt.Fprintf(out, "scenes: %d listed; %d calls that crews reported on\n", v.Scenes, v.Missions)
 	fmt.Fprintf(out, "pleas: %d ticks timed; %d readings of possible ones\n", v.Ticks, v.PossiblePleas)
 	fmt.Fprintf(out, "incidents: %d notes; lists: %d readings\n", len(r.Handlings), len(r.Lists))
 	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets, %d recounted, %d of logs that are gone; %d IDs led home; %d decisions, and %d readings of conflicting ones\n",

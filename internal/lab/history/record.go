@@ -88,6 +88,8 @@ type Record struct {
 	Quarrels       []Quarrel       `json:",omitempty"`
 	// Rescues are the rows on which both a commander and a site have decided.
 	Rescues []Reading[Rescue] `json:",omitempty"`
+	// Missions are the crews' reports that a hub confirmed.
+	Missions []Reading[Mission] `json:",omitempty"`
 	// Homecomings are the notes of the decisions that the hubs showed during the run.
 	Homecomings []Reading[string] `json:",omitempty"`
 	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.

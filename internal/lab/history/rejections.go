@@ -23,7 +23,7 @@ func (j *judge) checkRejections() {
 		mayNotKnow := refused.Status == http.StatusNotFound && j.mayNotKnow(r)
 		promise, allowed := Ruled, false
 		switch {
-		case about("calls"):
+		case about("calls"), about("scenes"):
 			promise, allowed = Called, mayNotKnow || refused.Status == http.StatusConflict
 		case about("photos"):
 			promise, allowed = ShutOut, mayNotKnow || refused.Status == http.StatusNotFound && j.asksForMutedPhoto(r)

@@ -37,6 +37,7 @@ type callRow struct {
 	State    string `json:"state"`
 	Version  int    `json:"version"`
 	Conflict bool   `json:"conflict"`
+	Owner    string `json:"owner"`
 	Decision struct {
 		Note string `json:"note"`
 	} `json:"decision"`
@@ -189,6 +190,8 @@ func (r *run) readCalls(ctx context.Context) {
 func (r *reader) recordCalls(ctx context.Context, list history.CallList) {
 	var err error
 	if list.Views, err = r.callViews(ctx); err != nil {
+		list.Failure = err.Error()
+	} else if err := r.listScenes(ctx, &list); err != nil {
 		list.Failure = err.Error()
 	}
 	note(r.run, &r.record.CallLists, history.Reading[history.CallList]{Hub: r.hub.ID, At: time.Now(), Value: list})

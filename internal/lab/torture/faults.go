@@ -37,6 +37,7 @@ var kinds = []kind{
 	{name: "roam", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: (*rig).roam},
 	{name: "boat-after-closing", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: rescuing(rescue.afterClosing)},
 	{name: "two-boats", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: rescuing(rescue.acrossCut)},
+	{name: "crew", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: rescuing(rescue.byCrew)},
 	{name: "deaf", part: uplink, epochs: 3, inflict: (*rig).deafen},
 	{name: "flap", part: uplink, epochs: 4, inflict: repeated(shaped(cut))},
 	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},

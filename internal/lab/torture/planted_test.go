@@ -160,6 +160,16 @@ var plants = []plant{
 		edits:  [][2]string{{"if len(sought) == 0 {", "if true {"}},
 		faults: []string{"two-boats"}, breaks: history.Called,
 	},
+	{
+		name: "a crew closes a call that no commander has read", file: "hub/calls/decide.go",
+		edits:  [][2]string{{"if d.Report == call.Rescued && x.isUnread(r) {", "if false {"}},
+		faults: []string{"crew"}, breaks: history.Called,
+	},
+	{
+		name: "a closed call stays in its scene", file: "hub/calls/grouping.go",
+		edits:  [][2]string{{"if r == nil || !slices.Contains(groupedLines, r.line()) {", "if r == nil {"}},
+		faults: []string{"crew"}, breaks: history.Called,
+	},
 }
 
 func (p plant) changes() (changes []whole.Change) {

@@ -74,6 +74,7 @@ func (r *run) triageCalls(ctx context.Context) {
 		reader := r.readers[n%len(r.readers)]
 		reader.calls.follow(ctx, reader)
 		r.decisions.RLock()
+		r.assignGravestScene(ctx, reader, n)
 		var page callsPage
 		if reader.get(ctx, "/v1/calls?order=urgent&limit=3", &page) == nil && page.dropRescues() > 0 {
 			var seen []call.Sight

@@ -12,7 +12,6 @@ import (
 // Only the rows with one key are compared, so a change costs no work for the rest.
 type Set struct {
 	members map[uint64]*entry
-	byID    map[string]uint64
 	// tiedBy leads back along the members' Ties.
 	tiedBy  map[uint64][]uint64
 	buckets map[bucketKey]*bucket
@@ -43,7 +42,7 @@ type bucket struct {
 
 // NewSet returns an empty Set.
 func NewSet() *Set {
-	return &Set{members: map[uint64]*entry{}, byID: map[string]uint64{}, tiedBy: map[uint64][]uint64{}, buckets: map[bucketKey]*bucket{}, changed: map[bucketKey]bool{}, nearby: nearbyIndex{}}
+	return &Set{members: map[uint64]*entry{}, tiedBy: map[uint64][]uint64{}, buckets: map[bucketKey]*bucket{}, changed: map[bucketKey]bool{}, nearby: nearbyIndex{}}
 }
 
 // Len counts the members.
@@ -60,15 +59,13 @@ func (s *Set) Put(row uint64, m *Member) {
 		}
 		touched = append(touched, old.Ties...)
 		s.leave(old)
-		if delete(s.members, row); s.byID[old.ID] == row {
-			delete(s.byID, old.ID)
-		}
+		delete(s.members, row)
 	}
 	if m != nil {
 		for _, tie := range m.Ties {
 			s.tiedBy[tie] = append(s.tiedBy[tie], row)
 		}
-		s.members[row], s.byID[m.ID], touched = &entry{Member: m}, row, append(touched, m.Ties...)
+		s.members[row], touched = &entry{Member: m}, append(touched, m.Ties...)
 		s.enter(s.members[row])
 	}
 	for _, other := range touched {
@@ -172,12 +169,6 @@ func (s *Set) Member(row uint64) *Member {
 		return e.Member
 	}
 	return nil
-}
-
-// RowOf returns the number of the member that has an ID.
-func (s *Set) RowOf(id string) (row uint64, found bool) {
-	row, found = s.byID[id]
-	return row, found
 }
 
 // At returns the scene at the place of a row that is not in the set, or nil.

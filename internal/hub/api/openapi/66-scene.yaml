@@ -52,5 +52,5 @@
         crews: {type: array, items: *string, description: "In a scene by itself, the names of the crews' tokens that could see it. Never for a viewer or a crew."}
         nearby:
           type: array
-          description: Up to 20 scenes that may be the same place. A list gives only those with an owner, and one that the token may not read has only that. Never for a viewer.
+          description: Scenes that may be the same place, and after the first 20 only those of a further team. A list gives only those with an owner, and one that the token may not read has only that. Never for a viewer.
           items: {type: object, required: [owner], properties: {id: *string, title: *string, owner: *string, distance_m: *integer}}
