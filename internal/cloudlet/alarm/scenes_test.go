@@ -82,6 +82,15 @@ func isSamePlace(a, b generate.Report) bool {
 	return a.Truth == b.Truth || geo.FromDegrees(a.Facts.Lat, a.Facts.Lon).Distance(geo.FromDegrees(b.Facts.Lat, b.Facts.Lon)) <= 150
 }
 
+// typicalOf returns the first of a scene's rows about the trouble that most of them are about.
+func (g generatedCalls) typicalOf(s *scene.Scene) *scene.Member {
+	rows := map[string]int{}
+	for _, m := range s.Members {
+		rows[g.truths[m.ID].Truth]++
+	}
+	return slices.MaxFunc(s.Members, func(a, b *scene.Member) int { return rows[g.truths[a.ID].Truth] - rows[g.truths[b.ID].Truth] })
+}
+
 // errorRate counts how often something happened.
 type errorRate struct{ n, of int }
 
@@ -122,14 +131,15 @@ func TestGeneratedCallsAreGroupedByTheirPlace(t *testing.T) {
 	var wrong, wrongGuests, apart, housesApart, unwarned, needless errorRate
 	sceneOf := map[string]*scene.Scene{}
 	for _, s := range page.Scenes {
-		first := g.truths[s.Anchor().ID]
+		typical := g.typicalOf(s.Scene)
+		first := g.truths[typical.ID]
 		for _, m := range s.Members {
 			r, joins := g.truths[m.ID], &wrong
 			if sceneOf[m.ID] = s.Scene; slices.Contains(s.Guests, m.Row) {
 				joins = &wrongGuests
 			}
-			if m != s.Anchor() && r.Facts != nil && first.Facts != nil && joins.add(!isSamePlace(r, first)) && *scenesExamples {
-				t.Logf("joined: %q at %s, and %q at %s", first.Text, first.Producer, r.Text, r.Producer)
+			if m != typical && r.Facts != nil && first.Facts != nil && joins.add(!isSamePlace(r, first)) && *scenesExamples {
+				t.Logf("joined in %s: %q of %s, and %q of %s", s.ID(), first.Text, first.Truth, r.Text, r.Truth)
 			}
 		}
 	}
@@ -147,9 +157,9 @@ func TestGeneratedCallsAreGroupedByTheirPlace(t *testing.T) {
 			}
 		}
 	}
-	for _, s := range page.Scenes[:min(len(page.Scenes), 1000)] {
-		for _, near := range must(g.hub.Scene(s.ID())).Nearby {
-			if a, b := g.truths[s.Anchor().ID], g.truths[near.Anchor().ID]; a.Facts != nil && b.Facts != nil {
+	for _, s := range page.Scenes {
+		if near := must(g.hub.Scene(s.ID())).Nearby; len(near) > 0 { // Taking all would weigh only the largest events.
+			if a, b := g.truths[s.Anchor().ID], g.truths[near[0].Anchor().ID]; a.Facts != nil && b.Facts != nil {
 				needless.add(!isSamePlace(a, b))
 			}
 		}

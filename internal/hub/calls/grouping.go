@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -277,8 +278,7 @@ func placedMember(r *row, q *quoter, h *homes) *scene.Member {
 	if r.Follows != 0 {
 		m.Ties = append(m.Ties, r.Follows)
 	}
-	h.place(m, &r.listing)
-	if isAtCloudlet := r.AtSite || !r.listing.Placed || relocate(h.where.Places, r.listing.Listed, r.listing.At) == nil; isAtCloudlet {
+	if isOwn := h.place(m, &r.listing); !isOwn || r.AtSite {
 		m.ErrorM = 0
 	}
 	return m
@@ -287,10 +287,10 @@ func placedMember(r *row, q *quoter, h *homes) *scene.Member {
 // spotOf leaves the position to its caller.
 func spotOf(r *row, q *quoter) (s scene.Spot) {
 	heading := r.Shown(q.quote)
-	if s.ErrorM = heading.PrecisionM; heading.Name != "" {
+	if s.ErrorM = heading.PrecisionM; heading.Name != "" && (heading.House != "" || isNameOf(heading.Name, heading.Place)) {
 		s.Building = hashOf("building", heading.Name)
 	}
-	if heading.House == "" && heading.Name == "" {
+	if heading.House == "" && s.Building == 0 {
 		return s
 	}
 	s.Beside = !r.Shared() && streets.IsBeside(&q.quote(r.Named).Call)
@@ -311,4 +311,10 @@ func spotOf(r *row, q *quoter) (s scene.Spot) {
 		}
 	}
 	return s
+}
+
+// isNameOf reports whether a normalised name is that of the first place that a call gives. A later one is often its town, such as "Moss Landing".
+func isNameOf(name, place string) bool {
+	written := string(appendPlain(nil, place))
+	return slices.ContainsFunc(strings.Fields(name), func(word string) bool { return strings.Contains(written, word) })
 }

@@ -41,11 +41,17 @@ func (h *homes) hasBordersAndSites(now *rules.Rules, site func(producer string) 
 	return now.Districts == h.rules.Districts && maps.Equal(now.Sites, h.rules.Sites)
 }
 
-// place gives a member the position and the district of its listing.
-func (h *homes) place(m *scene.Member, l *listing) {
-	if at := h.where.positionOf(l); at != nil {
-		m.At, m.District = *at, h.rules.Districts.HomeOf(*at)
-	} else {
+// place gives a member the district of its listing, and the position that it is grouped by. It reports whether that is the row's own.
+func (h *homes) place(m *scene.Member, l *listing) (isOwn bool) {
+	at, site := h.where.positionOf(l), h.where.Site(l.Producer)
+	if at == nil {
 		m.Anywhere, m.Cloudlet = true, l.Producer
+		return false
 	}
+	m.At, m.District = *at, h.rules.Districts.HomeOf(*at)
+	if mayBeANamesake := l.Listed != "" && site != nil && at.Distance(*site) > scene.NamesakeM; mayBeANamesake { // The gazetteer may lack the one in its own town.
+		m.At = *site
+		return false
+	}
+	return l.Placed && relocate(h.where.Places, l.Listed, l.At) != nil
 }

@@ -12,14 +12,15 @@ import (
 // journal/scenes.md has the error rates of these distances.
 const (
 	// sameHouseM is how far apart two senders' pins may be that give one address. They may be looking on from down the street.
-	sameHouseM = 1000
+	sameHouseM = 2000
 	// sameBuildingM is the same for a building's name, which neighbours also use to say where their own house is.
 	sameBuildingM = 150
 	// sameTownM is how far from its cloudlet the place of a call without a position is taken to be.
 	sameTownM = 5000
-	// namesakeM is how far apart two scenes of one address or name are still pointed out to each other.
-	// Those who have fled write from much further away, so that is fledM if either has no exact position.
-	namesakeM, fledM = 20_000, 200_000
+	// NamesakeM is how far apart two places of one address or name are taken to be different.
+	NamesakeM = 20_000
+	// Those who have fled write from further away. Up to fledM, a scene without an exact position is still pointed out to its namesakes.
+	fledM = 200_000
 )
 
 // Spot is what a row says of its place.
@@ -88,7 +89,7 @@ func (s *Spot) mayBe(other *Spot) bool {
 	sameHouse := s.House != 0 && s.House == other.House
 	if sameHouse || s.Building != 0 && s.Building == other.Building {
 		mayHaveFled := (!s.isExact() || !other.isExact()) && !s.contradicts(other)
-		return s.isWithin(namesakeM, other) || mayHaveFled && s.isWithin(fledM, other)
+		return s.isWithin(NamesakeM, other) || mayHaveFled && s.isWithin(fledM, other)
 	}
 	otherHouse := s.House != 0 && other.House != 0 && !s.Beside && !other.Beside
 	return !otherHouse && s.isExact() && other.isExact() && s.isWithin(call.SpotM+s.slackM()+other.slackM(), other)
