@@ -123,7 +123,7 @@ func (g generatedCalls) repeatsOf(scenes []calls.FoundScene) map[[2]string][]*sc
 	return named
 }
 
-// With -v this prints the rates. Its limits are about a half above the worst of several seeds.
+// With -v this prints the rates. journal/scenes.md has those of larger regions.
 func TestGeneratedCallsAreGroupedByTheirPlace(t *testing.T) {
 	g, began := newGeneratedCalls(t), time.Now()
 	page := must(g.hub.Scenes(calls.SceneQuery{Now: began, Limit: math.MaxInt}))

@@ -48,6 +48,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a shelter", func(t *testing.T) { aShelter(startRig(t, program, "--window", "all")) })
 	t.Run("a conflict across a cut", func(t *testing.T) { aConflictAcrossACut(startRig(t, program, "--window", "all")) })
 	t.Run("a hub in a minority", func(t *testing.T) { aHubInAMinority(startRig(t, program, "--window", "all", "--hubs", "3")) })
+	t.Run("a shift with a crew", func(t *testing.T) { aShiftWithACrew(startRig(t, program, "--hubs", "3")) })
 	t.Run("a long cut", func(t *testing.T) { longCut(startRig(t, program, "--window", "3")) })
 }
 

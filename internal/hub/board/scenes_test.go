@@ -1,6 +1,8 @@
 package board_test
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
+	"crest/internal/ops/netem"
 )
 
 // elmStreet has five phones that plead for number 12, one of them for its father too, and a nursing home.
@@ -30,6 +33,56 @@ func (b *tab) assign(owner string) {
 	b.t.Helper()
 	b.until("((input) => input && (input.value = %q))($('#question[open] [name=owner]'))", owner)
 	b.click("#question button", "Assign")
+}
+
+func (b *tab) report(scene, label string) {
+	b.t.Helper()
+	b.click(`[data-key="`+scene+`"] button`, label)
+	b.screenshot("crew-" + strings.Fields(label)[0] + ".png")
+	b.until("((list) => (list?.scrollBy(0, 60), !$('#question').innerText.includes('Scroll to add')))($('.covered'))")
+	b.click("#question button", label)
+}
+
+// aShiftWithACrew has two commanders and a crew work through a cut, a failover, and the loss of the hubs' majority.
+func aShiftWithACrew(r *rig) {
+	leader := r.leader()
+	ana, ben := r.open(leader, "ana", "commander"), r.open((leader+1)%3, "ben", "commander")
+	var crew struct{ Token string }
+	r.call(http.MethodPost, "/v1/tokens", `{"name": "Boat 3", "role": "crew"}`, &crew)
+	for i, plea := range []string{"We are trapped at 12 Elm Street", "trapped in the attic, 12 elm st", "We are trapped at 40 Oak Avenue"} {
+		r.says(fmt.Sprint("phone-", i), plea, true)
+	}
+	ana.visit("#/scenes/S-north-1")
+	ana.sees(".scene", "2 calls")
+	ana.click(".scene button", "Assign")
+	ana.assign("Boat 3")
+	phone := openAt(r.T, r.Hubs[leader].URL, crew.Token)
+	phone.sees("main", "in the attic")
+
+	r.links[north].Set(netem.Shape{Cut: true})
+	r.says("phone-1", "There is a second child in the attic", false)
+	r.Hubs[leader].Kill()
+	phone.report("S-north-1", "Rescued")
+	phone.sees("main", "No scene is given")
+	r.links[north].Set(netem.Shape{})
+	ben.visit("#/scenes/show=news")
+	ben.sees(".scene", "12 Elm St", "Boat 3", "News in")
+	phone.sees("main", "a second child")
+
+	ana.visit("#/scenes/S-north-3")
+	ana.click(`.scene[data-key="S-north-3"] button`, "Assign")
+	ana.assign("Boat 3")
+	last := (leader + 1) % 3
+	phone = openAt(r.T, r.Hubs[last].URL, crew.Token)
+	phone.sees("main", "40 Oak Avenue")
+	r.Hubs[(leader+2)%3].Kill()
+	phone.click("#to-local a", "by itself")
+	phone.sees("#alarm", "can tell by itself")
+	phone.report("S-north-3", "Nobody found")
+	phone.sees("#toast", "Handed back")
+	r.Hubs[leader].Revive()
+	ben.visit("#/scenes/show=unowned")
+	ben.sees(".scene", "40 Oak Avenue", "The crew found nobody")
 }
 
 func TestFivePhonesMakeOneSceneAndASecondBoatIsWarnedOf(t *testing.T) {
@@ -89,22 +142,16 @@ func TestACrewReportsFromAPhone(t *testing.T) {
 	phone.sees("main", "12 Elm Street", "20 Elm Street", "My father cannot walk", "504-555-0002")
 	phone.screenshot("crew.png")
 	phone.until("!$('main').innerText.includes('Oak Manor') && document.documentElement.scrollWidth <= innerWidth")
-	report := func(scene, label string) {
-		phone.click(`[data-key="`+scene+`"] button`, label)
-		phone.screenshot("crew-" + strings.Fields(label)[0] + ".png")
-		phone.until("((list) => (list?.scrollBy(0, 60), !$('#question').innerText.includes('Scroll to add')))($('.covered'))")
-		phone.click("#question button", label)
-	}
-	report("S-p0-8", "Arrived")
+	phone.report("S-p0-8", "Arrived")
 	phone.sees("main", "You have arrived")
 	b.sees(".scene", "On scene")
-	report("S-p0-8", "Nobody found")
+	phone.report("S-p0-8", "Nobody found")
 	b.sees(".scene", "Nobody has it", "The crew found nobody")
 	b.sees(".households", "Nobody found, as reported by Boat 3")
 
 	h.Call("p0", apitest.Hurry(9, apitest.AtElm(2, 12), "A neighbour is in our shed"))
 	phone.sees("main", "A neighbour is in our shed")
-	report("S-p0-1", "Rescued")
+	phone.report("S-p0-1", "Rescued")
 	phone.sees("#toast", "a commander will close that call")
 	b.visit("#/scenes/show=news")
 	b.sees(".scene", "12 Elm Street", "Rescued, says the crew", "News in 1 call")

@@ -19,7 +19,7 @@ import (
 	"crest/internal/step/feature"
 )
 
-// mostGrouped bounds the memory of the scenes at about 100 MB. Beyond it, the least urgent rows that nobody has are only in the list of calls.
+// mostGrouped bounds the memory of the scenes at about 150 MB. Beyond it, the least urgent rows that nobody has are only in the list of calls.
 // It is a variable for the tests.
 var mostGrouped = 200_000
 

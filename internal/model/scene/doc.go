@@ -1,4 +1,4 @@
-// Package scene sorts life-safety calls into rows. It does no I/O and reads no clock.
+// Package scene sorts life-safety calls into rows, one for each household, and groups the rows into scenes, one for each place. It does no I/O and reads no clock.
 //
 // Rows are a function of two sets, messages and decisions, so any order of arrival gives the same rows,
 // and two nodes' sets merge by their union. Two rules outrank all others: every word from a person
@@ -13,4 +13,6 @@
 //
 // A new message or decision changes only the parts of the senders that it names. [Row.Add] also takes a part
 // away, so one more caller in a crowd costs no work for the others.
+//
+// A [Set] groups the rows that are not closed. It knows each only as a [Member], and changes none.
 package scene

@@ -154,8 +154,9 @@ export function row(board, c, earlier, scene) {
   const others = c.history.filter((p) => (p.says && p !== head) || (p.decision && (c.conflict || saysMore(p.decision))));
   const sameDevice = [...new Set([c.follows ?? [], c.same_sender ?? []].flat())].filter((id) => !scene?.calls.includes(id));
   const facts = present([
-    link("#/calls/" + c.id, c.id), !scene && c.state !== "closed" && !c.plea_chance && c.kind !== "unread" && link("#/scenes/" + c.id, "its scene"), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
+    link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
+    !scene && c.state !== "closed" && !c.plea_chance && c.kind !== "unread" && link("#/scenes/" + c.id, "its scene"),
     !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
     c.decision?.state === c.state && c.decision.owner === undefined && !c.decision.undo && !c.decision.only_note && !c.decision.report && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by), !!c.decision.site && ` at ${c.decision.site}`),
   ]);

@@ -40,20 +40,25 @@ function signOut() {
 
 async function renew() {
   const turn = ++asked;
+  /** @type {(() => void) | undefined} shows the answer of a hub that is behind, if no other gives one */
+  let showStale;
   for (let left = addresses.length, refusals = 0; left > 0 && turn === asked; left--) {
     try {
       /** @type {ScenesPage} */
       const page = await hub.get("/v1/scenes?households=1000", { hub: addresses[0], deadlineMs: tryMs });
-      if (!page.crew) return location.replace(".");
-      const { hubs, hub: self, provisional, fresh } = page.crew;
+      const { crew } = page;
+      if (!crew) return location.replace(".");
+      const { hubs, hub: self, provisional, fresh } = crew;
       if (addresses.length === 1 && !provisional) left += addresses.push(...Object.entries(hubs ?? {}).flatMap(([id, url]) => (id === self ? [] : [url]))) - 1;
-      if (turn === asked && (fresh || left === 1)) return show(page, page.crew);
+      if (turn === asked && (fresh || provisional)) return show(page, crew);
+      showStale = () => show(page, crew);
     } catch (error) {
       if (error instanceof Refusal && error.status === 401 && ++refusals === addresses.length) return signOut();
     }
     leaveHub();
   }
-  if (turn === asked) warn(`No hub can be reached. ${heardAt ? `This is from ${clock(heardAt, Date.now())}. ` : ""}Use the radio.`);
+  if (turn === asked && showStale) showStale();
+  else if (turn === asked) warn(`No hub can be reached. ${heardAt ? `This is from ${clock(heardAt, Date.now())}. ` : ""}Use the radio.`);
 }
 
 /** @param {string} text */
@@ -71,6 +76,7 @@ function show({ scenes, next, partial }, crew) {
   setText("crew", (name = document.title = crew.name));
   byId("drill").hidden = !crew.drill;
   warn(crew.provisional ? `This is only what ${crew.hub} can tell by itself.` : !crew.fresh || partial ? "This hub is behind, so this may be out of date." : "");
+  byId("to-local").hidden = crew.fresh || location.pathname.includes("/local/");
   const messages = scenes.flatMap((s) => s.households ?? []).flatMap((c) => [c, ...c.history.filter((p) => p.says)].map((m) => `${c.id} ${m.producer} ${m.seq}`));
   if (known && messages.some((m) => !known?.has(m)) && navigator.userActivation.hasBeenActive) navigator.vibrate?.([300, 150, 300]);
   known = new Set(messages);
