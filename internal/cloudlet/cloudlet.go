@@ -66,6 +66,9 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 
+	if health.operation, err = enterOperation(log, first.Settings); err != nil {
+		return err
+	}
 	amended.MoveTo = log.MoveTo
 	maintain := log.Mend
 	health.log, health.local = log, lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
@@ -121,7 +124,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
-	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves, Replies: forCallers})
+	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rulesForSenders, Metrics: metrics, Linked: health.serves, Replies: forCallers})
 	carrier.Routes(mux, carrier.Options{
 		Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves,
 		Cluster: config.ClusterID(cfg.Cluster, cfg.HubKeys), HubKeys: func() []string { _, keys := dialer.Hubs(); return keys }, Outbox: health.outbox, IsGone: health.outbox.IsGone,
@@ -132,7 +135,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	mux.Handle("/", health.local.Only(portal.Lead(reports), token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	if cfg.SMS != nil {
-		texts := sms.New(*cfg.SMS, log, health.rules.Load, health.replies.AnswersAfter)
+		texts := sms.New(*cfg.SMS, log, health.rulesForSenders, health.replies.AnswersAfter)
 		texts.WasTexted, texts.NoteTexted = health.replies.WasTexted, health.outbox.NoteTexted
 		mux.Handle(sms.Path, texts)
 		group.Go(func() error { texts.Run(ctx); return nil })
@@ -144,6 +147,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { lendForFloods(ctx, log); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
+	group.Go(func() error { return health.stopAtNextOperation(ctx) })
 	group.Go(func() error { return health.proveRelease(ctx) })
 	if cfg.Mirror != nil {
 		group.Go(func() error { health.keeper.OfferReleases(ctx, releases); return nil })

@@ -17,6 +17,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
+	"crest/internal/model/operation"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/step/tally"
@@ -42,6 +43,10 @@ type health struct {
 	local    *lan.Guard
 	outbox   *outbox.Box
 	replies  *replies.Box
+	// operation is the one that this run works in.
+	operation operation.Operation
+	// lastMarked is the last argument of marked that needed a change, and its result.
+	lastMarked atomic.Pointer[[2]*rules.Rules]
 	// takeHidden saves the list of hidden photos.
 	takeHidden dispatch.Handler
 

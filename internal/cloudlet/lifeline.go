@@ -27,7 +27,7 @@ func Run(ctx context.Context, file *config.Cloudlet, hubs []string, following li
 	s := stage.Open(file.Dir, release.Trust{Cluster: config.ClusterID(file.Cluster, file.HubKeys), PublicKey: file.ReleaseKey})
 	return s.Run(ctx, func(ctx context.Context) error {
 		for {
-			if err := run(ctx, remote.Amend(file), s, hubs, following, newDesk); !errors.Is(err, remote.ErrAmended) {
+			if err := run(ctx, remote.Amend(file), s, hubs, following, newDesk); !errors.Is(err, remote.ErrAmended) && !errors.Is(err, errNextOperation) {
 				return err
 			}
 		}
@@ -43,6 +43,7 @@ func (h *health) serveDispatches(ctx context.Context, conn *link.Conn, calls dis
 		calls = remote.PlainCalls(calls)
 	} else {
 		maps.Copy(all, handlers)
+		all[dispatch.Operations] = lifeline.Handle(h.followOperations)
 		all[dispatch.RawReports] = (&excerpt.Server{Log: h.log}).Answer
 	}
 	dispatch.Serve(ctx, conn, calls, all)

@@ -48,7 +48,7 @@ func (s *Site) Known() (*rules.Rules, *tally.Scheme) {
 	}
 	known := s.health.words.Load().With(frame)
 	known.Carried = frame.Carried
-	return known, scheme
+	return s.health.marked(known), scheme
 }
 
 // WasSeen reports whether a commander, or the staff of some node, has acted on one of this cloudlet's reports.

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync/atomic"
@@ -23,11 +24,14 @@ func (h *hub) apiOptions(ctx context.Context) api.Options {
 	carried := &bundles.Service{Hall: h.minority.Hall(), Router: &h.router, Sign: h.members.SignByEldest}
 	options := api.Options{
 		Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ledger: h.ledger, Gallery: h.gallery, Calls: h.calls, Tokens: tokens,
-		Cluster: func() api.Identity { return api.Identity{ID: h.members.Cluster, Drill: h.cfg.Drill} },
-		Hubs:    api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
-		Links:   func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },
-		Now:     h.clock.Now, Clock: h.watch.State, AcceptClock: h.watch.Accept,
-		Withheld: h.recovery.Withheld, Unready: h.monitor.Unready(time.Now()), Troubles: h.monitor.Troubles, Failure: h.failures.Shown,
+		Cluster: func() api.Identity {
+			return api.Identity{ID: h.members.Cluster, Drill: h.cfg.Drill && h.ledger.Operation().ID == 0}
+		},
+		Hubs:  api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
+		Links: func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },
+		Now:   h.clock.Now, Clock: h.watch.State, AcceptClock: h.watch.Accept,
+		Withheld: func() error { return cmp.Or(h.recovery.Withheld(), h.operations.Withheld()) }, Operations: h.operations,
+		Unready: h.monitor.Unready(time.Now()), Troubles: h.monitor.Troubles, Failure: h.failures.Shown,
 		Ask: h.asker.Ask, Inquire: h.reports.Page, Album: queries.Albums(), Cloudlets: queries.Cloudlets(),
 		LeadersSilences: queries.LeadersSilences(ctx), TellRetired: queries.RetirementTeller(), Bundles: carried.API(), Upgrades: h.upgrades(),
 	}

@@ -11,6 +11,7 @@
 //	├── recovery          what is withheld after a loss, and the decisions to submit again
 //	├── desk.Minority     a hub's own work while it is cut off from the others
 //	├── votestore         the votes of partial rankings
+//	├── operations        starts the next operation, which restarts all of this, and reads the ended ones
 //	├── monitor, diskspace, rollout
 //	└── consensus.Node    the log, which it applies to the ledger; while it leads, it calls
 //	    └── lead

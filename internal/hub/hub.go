@@ -26,6 +26,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/membership"
 	"crest/internal/hub/monitor"
+	"crest/internal/hub/operations"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/placement"
 	"crest/internal/hub/ranker"
@@ -45,24 +46,25 @@ import (
 
 // hub holds the parts that last as long as the process.
 type hub struct {
-	cfg      *config.Hub
-	ledger   *ledger.Ledger
-	gallery  *gallery.Gallery
-	calls    *calls.Register
-	votes    *votestore.Store
-	clock    *fleetclock.Clock
-	watch    *fleetclock.Watch
-	members  *membership.Service
-	recovery *recovery.Service
-	minority *desk.Minority
-	monitor  *monitor.Monitor
-	router   edge.Router
-	asker    *ranker.Asker
-	reports  *fleetquery.Reports
-	failures ranker.Failures
-	releases *stage.Stage
-	rollout  *rollout.Rollout
-	webhooks *webhook.Pusher
+	cfg        *config.Hub
+	ledger     *ledger.Ledger
+	gallery    *gallery.Gallery
+	calls      *calls.Register
+	votes      *votestore.Store
+	clock      *fleetclock.Clock
+	watch      *fleetclock.Watch
+	members    *membership.Service
+	recovery   *recovery.Service
+	minority   *desk.Minority
+	monitor    *monitor.Monitor
+	router     edge.Router
+	asker      *ranker.Asker
+	reports    *fleetquery.Reports
+	failures   ranker.Failures
+	releases   *stage.Stage
+	rollout    *rollout.Rollout
+	webhooks   *webhook.Pusher
+	operations *operations.Service
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
 	// placement, succession and spare are nil at a lone hub.
@@ -123,6 +125,9 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	if err := h.ledger.CheckCluster(roster.Cluster, cfg.Cloudlets); err != nil {
 		return fmt.Errorf("%s: %w; move that folder away, or use its own settings", cfg.Dir, err)
 	}
+	if err := operations.Enter(cfg.Dir, h.ledger); err != nil {
+		return err
+	}
 	h.recovery = &recovery.Service{Config: cfg, Witness: roster.Witness, Ledger: h.ledger}
 	if err := h.recovery.Begin(); err != nil {
 		return err
@@ -145,6 +150,7 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	}
 
 	h.startClock(roster)
+	h.operations = &operations.Service{Hub: cfg.ID, Dir: cfg.Dir, Ledger: h.ledger, Calls: h.calls, Now: h.clock.Now}
 	h.asker, h.members = ranker.NewAsker(h.ledger), membership.NewService(roster, h.ledger, h.clock, &h.router)
 	h.minority = &desk.Minority{Config: cfg, Ledger: h.ledger, Calls: h.calls, Outbox: box, Clock: h.clock, Members: h.members, Withheld: h.recovery.Withheld}
 	h.recovery.Clock, h.recovery.Members, h.recovery.Calls, h.recovery.Outbox, h.recovery.TakeLapsed = h.clock, h.members, h.calls, box, h.minority.TakeLapsed
@@ -242,6 +248,7 @@ func (h *hub) serve(ctx context.Context, work func(context.Context) error) error
 	if h.members.Network != nil {
 		group.Go(func() error { h.members.Run(ctx, h.recovery.IsLevel); return nil })
 	}
+	group.Go(func() error { return h.operations.Run(ctx) })
 	group.Go(func() error { return h.rollout.Run(ctx) })
 	group.Go(func() error { return h.monitor.StopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })

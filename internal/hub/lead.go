@@ -17,6 +17,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/matchmaker"
 	"crest/internal/hub/memo"
+	"crest/internal/hub/operations"
 	"crest/internal/hub/ranker"
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/streets"
@@ -95,6 +96,10 @@ func (h *hub) pollOptions() link.HubOptions {
 }
 
 func (h *hub) rank(ctx context.Context) (err error) {
+	following, err := operations.NewLead(ctx, h.ledger)
+	if err != nil {
+		return err
+	}
 	listener, err := link.Listen(h.linkOptions())
 	if err != nil {
 		return err
@@ -108,6 +113,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	postman := calls.NewPostman(h.calls, h.clock.Now, uplinks)
 	corrections := matchmaker.New(h.ledger, h.clock.Now)
 	memos := memo.NewKeeper(h.ledger, h.members.MemoKeys, h.members.Directory, listener, h.clock.Now, collector.Waiting)
+	memos.Gate = following.Admit
 	carried := custody.New(h.ledger, h.clock.Now)
 	links := edge.NewLinks(listener, memos)
 	if h.succession != nil {
@@ -120,16 +126,19 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	group.Go(func() error {
 		return links.Accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			releases.Meet(conn, asker)
-			if collector.Meet(ctx, conn.Peer(), asker); conn.Foreign() {
-				return
-			}
-			h.gallery.Connected(conn)
-			carried.Meet(conn.Peer(), asker)
-			h.minority.Hall().Meet(ctx, conn.Peer(), asker)
-			postman.Meet(conn.Peer(), asker)
-			corrections.Meet(conn.Peer(), asker)
+			following.Meet(conn, asker, func() {
+				if collector.Meet(ctx, conn.Peer(), asker); conn.Foreign() {
+					return
+				}
+				h.gallery.Connected(conn)
+				carried.Meet(conn.Peer(), asker)
+				h.minority.Hall().Meet(ctx, conn.Peer(), asker)
+				postman.Meet(conn.Peer(), asker)
+				corrections.Meet(conn.Peer(), asker)
+			})
 		})
 	})
+	group.Go(func() error { following.Run(ctx); return nil })
 	group.Go(func() error { return memos.Run(ctx) })
 	group.Go(func() error { releases.Run(ctx); return nil })
 	group.Go(func() error { return h.clock.AwaitStep(ctx) })

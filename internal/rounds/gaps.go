@@ -27,7 +27,7 @@ func reach(mark *ranking.Mark, epoch int64, cuts ranking.Cuts, hash uint64) {
 // fill returns the gaps that are left after a ranking of an epoch with these cuts.
 func fill(gaps []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Gap) {
 	for _, gap := range gaps {
-		if weak := cuts.Weak(); gap.After < weak {
+		if weak := cuts.Weak(); gap.After < weak && cuts.Older != 0 { // No epoch holds the reports of an ended operation.
 			left = append(left, ranking.Gap{After: gap.After, Through: min(gap.Through, weak), Epoch: min(gap.Epoch, cuts.Older)})
 		}
 		if gap.Through > cuts.Cut && gap.Epoch > epoch {

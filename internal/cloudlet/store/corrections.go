@@ -44,7 +44,7 @@ func (n *numbering) readFamilies(reporter string) (*family.Log, error) {
 	log := family.NewLog()
 	for _, seq := range seqs {
 		saved, err := n.Get(seq)
-		if err == nil && !saved.isOf(reporter) {
+		if isOfAnotherOperation := errors.Is(err, ErrNotFound); isOfAnotherOperation || err == nil && !saved.isOf(reporter) {
 			continue
 		}
 		if err == nil {

@@ -81,7 +81,7 @@ func (s *Store) cutAt(ctx context.Context, cut clock.Stamp, date dating) (uint64
 			if term.mode != Numbering || term != s.term.Load() {
 				return 0, ErrPaused
 			}
-			return seq, err
+			return max(seq, s.scope().Floor), err
 		}
 	}
 }

@@ -100,6 +100,7 @@ type state struct {
 	Starts fork.Chain `json:"starts,omitempty"`
 	// Sites go with the log, to its twin and back.
 	Sites sites `json:"sites,omitzero"`
+	division
 	// Astray is about reports that were confirmed on another folder.
 	Astray astray `json:"astray,omitzero"`
 	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.

@@ -228,7 +228,7 @@ func (n *numbering) record(seq uint64) (record, error) {
 }
 
 func (n *numbering) get(seq uint64) (Saved, error) {
-	if seq == 0 || seq >= n.nextSeq() {
+	if seq == 0 || seq >= n.nextSeq() || !n.scope().has(seq) {
 		return Saved{}, nil
 	}
 	record, err := n.record(seq)
@@ -238,10 +238,12 @@ func (n *numbering) get(seq uint64) (Saved, error) {
 	return n.view().saved(seq, record)
 }
 
-func (n *numbering) byKey(key retryKey) (_ Saved, err error) {
+func (n *numbering) byKey(key retryKey) (Saved, error) { return n.findBy(n.findShown, key) }
+
+func (n *numbering) findBy(find func(retryKey) (uint64, error), key retryKey) (_ Saved, err error) {
 	seq := n.freshKeys[key]
 	if seq == 0 {
-		if seq, err = n.disk.find(key); err != nil {
+		if seq, err = find(key); err != nil {
 			return Saved{}, err
 		}
 	}
@@ -255,7 +257,7 @@ func (n *numbering) byOrigin(id report.OriginID) (Saved, error) {
 	id = n.firstOrigin(id)
 	saved, err := n.get(id.Counter)
 	if err == nil && saved.Report.Origin.ID != id {
-		saved, err = n.byKey(originKey(id))
+		saved, err = n.findBy(n.disk.find, originKey(id)) // An ended drill's copy is saved once too.
 	}
 	if saved.Report.Origin.ID != id {
 		return Saved{}, err

@@ -39,20 +39,24 @@ func (s Saved) Identity() string {
 }
 
 // Scan calls fn for the reports with after < seq <= through, in order, and stops
-// at its first error. It leaves out those that were given up as lost. It holds
+// at its first error. It leaves out those that were given up as lost, or are of other operations. It holds
 // no lock while fn runs, and fn may keep what it gets.
 func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
+	return s.scanIn(s.scope(), after, through, fn)
+}
+
+func (s *Store) scanIn(scope scope, after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
 	now := s.view()
-	for after < through {
+	for after = scope.next(after) - 1; after < through; after = scope.next(after) - 1 {
 		records, err := s.disk.records(after, through, scanChunk)
 		if err != nil {
 			return s.notice(err)
 		}
 		for _, r := range records {
-			if after++; r.void() {
+			if after++; r.void() || !scope.shows(after, r) {
 				continue
 			}
 			saved, err := now.saved(after, r)
@@ -126,7 +130,7 @@ func (s *Store) find(key retryKey) (saved Saved, photos []Digest, err error) {
 			return s.view().held(held[len(held)-1]), record{content: held[len(held)-1]}.photos(), nil
 		}
 	}
-	seq, err := s.disk.find(key)
+	seq, err := s.findShown(key)
 	if s.notice(err) == nil {
 		saved, err = s.Get(seq)
 	}

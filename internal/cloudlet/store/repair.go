@@ -126,7 +126,7 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 		next.Reach, next.Counted = max(keep, reach), min(next.Counted, keep)
 		next.Inherited = min(next.Inherited, keep)
 		next.Timeline.Trim(keep)
-		next.Sites = next.Sites.trimmed(keep)
+		next.Sites, next.division = next.Sites.trimmed(keep), next.trimmed(keep)
 		s.counted.Store(0)
 		s.rewinds.Add(1)
 		return s.rewrite(ctx, &copier{old: old, next: next}, keep)

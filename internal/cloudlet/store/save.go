@@ -175,7 +175,7 @@ func (s *Store) findOriginal(p pending) Result {
 }
 
 func (s *Store) findByKey(p pending) Result {
-	seq, err := s.disk.find(p.key)
+	seq, err := s.findShown(p.key)
 	// A report past the head is not known to be durable yet.
 	if err != nil || seq == 0 || seq > s.Head() {
 		return Result{Err: s.notice(err)}

@@ -41,6 +41,7 @@ import (
 	"crest/internal/cloudlet/clock"
 	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/family"
+	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
 
@@ -98,6 +99,8 @@ type Store struct {
 	// site and siteBefore are those of WithSite.
 	site       atomic.Pointer[report.Site]
 	siteBefore *report.Site
+	// readsIn is that of InOperation.
+	readsIn *operation.ID
 	// outerPath and owner are those of WithWitness.
 	outerPath string
 	owner     uint64
@@ -124,8 +127,8 @@ type Store struct {
 // snapshot is the state as readers may know it. It is never modified.
 type snapshot struct {
 	state
-	// reanchored is closed when the anchor changes, and replaced at any change.
-	reanchored, replaced chan struct{}
+	// reanchored is closed when the anchor changes, redivided when the operations do, and replaced at any change.
+	reanchored, redivided, replaced chan struct{}
 }
 
 // Open opens the log in dir, or starts one with a new identity.
@@ -274,7 +277,7 @@ func (s *Store) resumeTimeline(saved *state) {
 }
 
 func (s *Store) publish(next state) {
-	now := &snapshot{next, make(chan struct{}), make(chan struct{})}
+	now := &snapshot{next, make(chan struct{}), make(chan struct{}), make(chan struct{})}
 	prev := s.current.Load()
 	if prev == nil {
 		s.current.Store(now)
@@ -284,6 +287,11 @@ func (s *Store) publish(next state) {
 		now.reanchored = prev.reanchored
 	} else {
 		defer close(prev.reanchored)
+	}
+	if prev.Operations.Covers(next.Operations) {
+		now.redivided = prev.redivided
+	} else {
+		defer close(prev.redivided)
 	}
 	s.current.Store(now)
 	close(prev.replaced)

@@ -117,6 +117,8 @@ type Options struct {
 	Hubs      Hubs
 	Cloudlets Cloudlets
 	Upgrades  Upgrades
+	// Operations is nil at a node that works by itself, and in an operation that has ended.
+	Operations Operations
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
 	HubURLs map[string]string
 	// Dir is the folder of the hub's state, whose disk the status describes.
@@ -182,7 +184,7 @@ func New(o Options) http.Handler {
 	mux.Handle("/healthz", methods{http.MethodGet: {handle: getHealth}})
 	mux.Handle("/readyz", s.withhold(methods{http.MethodGet: {handle: s.getReadiness}}))
 	mux.Handle("/", board.Handler(slices.Sorted(maps.Values(o.HubURLs)), http.HandlerFunc(noSuchPath)))
-	return s.sayFreshness(mux)
+	return s.sayFreshness(s.inOperation(mux))
 }
 
 func noSuchPath(w http.ResponseWriter, r *http.Request) {

@@ -122,6 +122,7 @@ func busyHub(t *testing.T) *hub {
 	made.Hubs.Change = func(_ context.Context, c api.HubChange) (config.Roster, error) {
 		return roster.With(c.Remove, "", time.Now()), nil
 	}
+	made.Operations = madeUpOperations{}
 	made.Shelf.Add(1, "abc")
 	made.Shelf.Add(1, "ready")
 	made.Shelf.SetFull("ready", gallery.Ready)
@@ -153,6 +154,7 @@ func exchanges() []exchange {
 		{200, "GET /v1/districts/east/rankings/latest", ""}, {404, "GET /v1/districts/west/rankings/latest", ""},
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
+		{200, "GET /v1/operations", ""}, {200, "POST /v1/operations", `{"name": "storm"}`},
 		{200, "GET /v1/hubs", ""}, {200, "POST /v1/hubs", `{"remove": "h1"}`}, {400, "POST /v1/hubs", `{}`},
 		{200, "POST /v1/bundles/reports", ""}, {200, "POST /v1/bundles/news", `{"node": "p0"}`},
 		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},

@@ -24,7 +24,7 @@ type route struct {
 // redacted; what cannot be, such as the rulings and the steps, needs a commander.
 func (s *server) routes() []route {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
-	return slices.Concat(s.upkeepRoutes(), s.sceneRoutes(), []route{
+	return slices.Concat(s.upkeepRoutes(), s.sceneRoutes(), s.operationRoutes(), []route{
 		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/districts/{district}/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},

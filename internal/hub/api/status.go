@@ -37,6 +37,8 @@ type summary struct {
 	// Cluster is the cluster's ID, and Drill means that its events are an exercise.
 	Cluster string `json:"cluster"`
 	Drill   bool   `json:"drill"`
+	// Operation is the name of the running one. A cluster's first has none.
+	Operation string `json:"operation"`
 	Freshness
 	Hubs map[string]string `json:"hubs"`
 }
@@ -63,7 +65,7 @@ func (s *server) summary(latest *ranking.Ranking, reader access.Holder) summary 
 	now.Calls, _ = s.countCallsIn(reader.Districts)
 	now.Handlings = s.Ledger.Handlings()
 	cluster := s.identity()
-	now.Cluster, now.Drill = cluster.ID, cluster.Drill
+	now.Cluster, now.Drill, now.Operation = cluster.ID, cluster.Drill, s.Ledger.Operation().Name
 	maps.Copy(now.Hubs, s.HubURLs)
 	if now.Weights = newest.Lexicon.WeightSet(); latest != nil {
 		if inForce := s.Ledger.RulesFor(latest.Epoch).Lexicon.WeightSet(); inForce != now.Weights {

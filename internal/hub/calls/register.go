@@ -31,6 +31,8 @@ import (
 
 const (
 	indexName = "calls-index"
+	// IndexDir holds the index, in a hub's folder.
+	IndexDir = indexName
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
 	format = 12
 )

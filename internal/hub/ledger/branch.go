@@ -50,6 +50,7 @@ func Branch(dir string, seed Seed) (*Ledger, error) {
 // markBranch has a branch's rankings say what they are, and its first step what it starts from.
 func (m *memory) markBranch(c *stepContent) {
 	if m.branchedFrom == nil {
+		m.markFirstStep(&c.record.Step)
 		return
 	}
 	if len(m.published) == 0 {

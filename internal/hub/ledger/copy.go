@@ -73,6 +73,10 @@ var changingBuckets = append([]string{draftBucket, marksBucket, appliedBucket, p
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
+	return l.copyLocked()
+}
+
+func (l *Ledger) copyLocked() (*Copy, error) {
 	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history(), build.Dialect(), nil}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
 	for _, bucket := range changingBuckets {
 		value, err := l.disk.get(bucket, nowKey)
@@ -215,6 +219,7 @@ func readCopyHeader(decoder *gob.Decoder) (header copyHeader, _ error) {
 
 // Load brings the ledger up to a later copy of itself, whole or not at all. A
 // copy that is no later is only checked. The volumes that it lists are fetched afterwards.
+// After a copy of a later operation, Err is ErrNextOperation.
 func (l *Ledger) Load(r io.Reader) error {
 	l.sealing.Lock()
 	defer l.sealing.Unlock()
@@ -236,7 +241,21 @@ func (l *Ledger) Load(r io.Reader) error {
 		}
 	}
 	var next memory
-	if err := l.disk.load(decoder, header, preferring(own, header.Volumes), &next); err != nil {
+	volumes, file := preferring(own, header.Volumes), l.disk.successor()
+	defer file.discard()
+	if err := file.fill(decoder, header, volumes); err != nil {
+		return err
+	}
+	if err := file.restore(&next); err != nil {
+		return err
+	}
+	if next.operations.held != l.mem.operations.held {
+		if l.mem.facts > 0 {
+			return l.handOver(file, &next)
+		}
+		defer l.fail(ErrNextOperation) // An empty ledger has no readers to confuse, so its memory follows.
+	}
+	if err := file.takeOver(volumes); err != nil {
 		return err
 	}
 	if err := l.witness(next.reach()); err != nil {
@@ -295,15 +314,13 @@ func preferring(own, listed []Volume) []Volume {
 	return listed
 }
 
-// load replaces the live file with a copy, and fills memory from that.
-func (d *disk) load(decoder *gob.Decoder, header copyHeader, volumes []Volume, m *memory) error {
-	next := d.successor()
-	defer next.discard()
+// fill writes a copy's records, with a list of volumes.
+func (s *successor) fill(decoder *gob.Decoder, header copyHeader, volumes []Volume) error {
 	err := readRecords(decoder, header, func(r copyRecord) error {
 		if err := r.check(); err != nil {
 			return err
 		}
-		return next.add(record{r.Bucket, r.Key, r.Value})
+		return s.add(record{r.Bucket, r.Key, r.Value})
 	})
 	if err != nil {
 		return err
@@ -316,11 +333,5 @@ func (d *disk) load(decoder *gob.Decoder, header copyHeader, volumes []Volume, m
 		}
 		last = append(last, record{volumesBucket, nowKey, list})
 	}
-	if err := next.finish(last...); err != nil {
-		return err
-	}
-	if err := next.restore(m); err != nil {
-		return err
-	}
-	return next.takeOver(volumes)
+	return s.finish(last...)
 }

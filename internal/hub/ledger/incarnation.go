@@ -88,6 +88,7 @@ func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
 	m.rebornAt, m.remembered = f.At, m.remembered.Join(f.Events)
 	m.decisions.count, m.rebornAfter = f.Decisions, f.Facts
+	m.operations.list = m.operations.list.Join(f.Operations)
 	m.hiddenShots = union(m.hiddenShots, f.HiddenShots, shotKey)
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, p := range f.Rankings {

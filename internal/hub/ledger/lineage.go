@@ -99,6 +99,9 @@ func (l *Ledger) AccountsFor(t Tip, running int64) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	m := &l.mem
+	if m.isOfAnEndedOperation(t) {
+		return true
+	}
 	hasRanking := t.Epoch >= running || m.stampOf(t.Epoch) == t.Stamp || m.leastRevision(t.Epoch) > 1
 	// A ledger that knew itself for a copy ranks the lost epochs again, under other revisions.
 	isFromBeforeADoubt := m.cluster.doubted > 0 && t.Epoch < m.headRules().Settings.EpochOf(time.UnixMilli(m.cluster.doubted))

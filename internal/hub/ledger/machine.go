@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/incident"
+	"crest/internal/model/operation"
 	"crest/internal/model/push"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -25,7 +26,7 @@ var (
 	errUnreadableStep = errors.New("the ledger was given a step that does not follow from its last")
 )
 
-// command is one change to the ledger. Beside the first five, exactly one field is set.
+// command is one change to the ledger. Beside the first six, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
@@ -35,6 +36,8 @@ type command struct {
 	Decided bool `json:"decided,omitempty"`
 	// Warrant is that of the request which made it, if one did.
 	Warrant access.Warrant `json:"warrant,omitempty"`
+	// In is the operation that it is meant for.
+	In operation.ID `json:"in,omitempty"`
 
 	// isGrave means that the Calls go ahead of others.
 	isGrave bool
@@ -65,6 +68,9 @@ type command struct {
 	Provisional *provisionalFact   `json:"provisional,omitempty"`
 	Calls       *call.Entry        `json:"calls,omitempty"`
 	Marks       map[string]Mark    `json:"marks,omitempty"`
+
+	Begin      *Beginning      `json:"begin,omitempty"`
+	Operations *operationsFact `json:"operations,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Beside the first three,
@@ -104,6 +110,9 @@ type fact struct {
 	Marks int `json:"marks,omitempty"`
 	// Drafted means that the next ranking has a draft.
 	Drafted bool `json:"drafted,omitempty"`
+
+	Began      *beganFact      `json:"began,omitempty"`
+	Operations *operationsFact `json:"operations,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -201,6 +210,7 @@ type memory struct {
 
 	provisional provisionalMemory
 	summary     summaryMemory
+	operations  operationMemory
 	// branchedFrom is the state that a Branch began with, as JSON. It is nil in any other ledger.
 	branchedFrom []byte
 }
@@ -218,6 +228,9 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	}
 	if e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided; index == 0 {
 		e.fact.Nonce = e.fingerprint()
+	}
+	if c.Begin != nil {
+		return e, l.endOperation(c.Begin, e, index)
 	}
 	l.writing.Start()
 	if err = l.disk.write(l.mem.facts+1, index, e, &l.mem.heads); err == nil {
@@ -262,6 +275,12 @@ func (m *memory) decide(c command) (effect, error) {
 	switch {
 	case m.hasRevoked(c.Warrant):
 		return effect{}, ErrTokenRevoked
+	case c.In != m.operations.held:
+		return effect{}, errEndedOperation
+	case c.Begin != nil:
+		return m.decideBeginning(c.Begin)
+	case c.Operations != nil:
+		return m.decideOperations(c.Operations)
 	case c.Step != nil:
 		return m.decideStep(c.Step)
 	case c.Draft != nil:
@@ -309,7 +328,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.Provisional != nil:
 		return m.decideProvisional(*c.Provisional), nil
 	case c.Calls != nil:
-		return m.decideCalls(c.Calls)
+		return m.decideCalls(m.withoutEndedDrills(c.Calls))
 	case c.Marks != nil:
 		return effect{fact: fact{Marks: len(c.Marks)}, marks: m.marksWith(c.Marks)}, nil
 	}
@@ -377,6 +396,10 @@ func (m *memory) take(e effect) {
 		m.absorbCustody(f.Custody)
 	case f.Provisional != nil:
 		m.provisional.absorb(f.Provisional)
+	case f.Began != nil:
+		m.absorbBeginning(f.Began)
+	case f.Operations != nil:
+		m.operations.absorb(f.Operations)
 	case f.Calls != 0:
 		if m.callEntries = f.Calls; !f.Continues {
 			m.callsStart = f.Calls

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -55,6 +56,10 @@ func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
 // RegainWith is Regain for a ledger that may be in other hands.
 func (l *Ledger) RegainWith(parted *Ledger, trust Trust) (decisions int, _ error) {
 	p := &parting{lost: parted, kept: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
+	if parted.Operation().ID != l.Operation().ID {
+		slog.Warn("the decisions of a ledger that was set aside are of another operation, and stay there", "operation", parted.Operation().Title())
+		return 0, nil
+	}
 	shared, err := p.findFork()
 	if err != nil {
 		return 0, err
@@ -93,6 +98,13 @@ type parting struct {
 // findFork returns how many facts the ledgers share.
 func (p *parting) findFork() (shared uint64, _ error) {
 	lost, kept := p.lost.view(), p.kept.view()
+	if began := lost.operations.last().N; lost.lineageAtBeginning() != kept.lineageAtBeginning() { // Each has begun the operation by itself.
+		return began, p.kept.disk.eachLastingFact(p.kept.disk.shelf.list(), kept.facts, func(_ uint64, f fact) {
+			if f.Published != nil {
+				p.keptSteps = append(p.keptSteps, f.Published)
+			}
+		})
+	}
 	for i := 0; i < min(len(lost.ends), len(kept.ends)) && lost.ends[i] == kept.ends[i]; i++ {
 		shared = kept.ends[i].Facts
 	}

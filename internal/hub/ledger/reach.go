@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/hub/access"
 	"crest/internal/model/geo"
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
 	"crest/internal/step"
@@ -35,6 +36,8 @@ type Reach struct {
 	// HiddenShots has their looks, by which each is known when it is fetched again at another size.
 	Hidings     []Hiding     `json:"hidings,omitempty"`
 	HiddenShots []photo.Shot `json:"hidden_shots,omitempty"`
+	// Operations keeps a restore from bringing back a drill, or what was purged.
+	Operations operation.List `json:"operations,omitempty"`
 }
 
 // KnownMember is a Member as it is remembered. The cloudlets remember only its ID, its site and its terms.
@@ -68,6 +71,7 @@ func (r Reach) Join(other Reach) Reach {
 	r.Enrolled = union(r.Enrolled, other.Enrolled, func(id string) string { return id })
 	r.Hidings = union(r.Hidings, other.Hidings, Hiding.key)
 	r.HiddenShots = union(r.HiddenShots, other.HiddenShots, shotKey)
+	r.Operations = r.Operations.Join(other.Operations)
 	return r
 }
 
@@ -109,7 +113,7 @@ func (r Reach) Covers(other Reach) bool {
 	both := r.Join(other)
 	sameCounters := both.Facts == r.Facts && both.Decisions == r.Decisions && both.Incarnation == r.Incarnation
 	sameTimes := both.Born == r.Born && both.Guessed == r.Guessed
-	return sameCounters && sameTimes && both.listed() == r.listed() && SameMembers(both.Members, r.Members)
+	return sameCounters && sameTimes && both.listed() == r.listed() && SameMembers(both.Members, r.Members) && r.Operations.Covers(other.Operations)
 }
 
 // listed counts the entries of the lists that only grow.
@@ -140,7 +144,7 @@ func (l *Ledger) Witness(note func(Reach) error) error {
 
 func (m *memory) reach() Reach {
 	r := Reach{Facts: m.facts + m.lostFacts, Incarnation: countersOf(m.state), Revocations: m.revocations, HiddenShots: m.hiddenShots}
-	r.Born, r.Guessed, r.Decisions = m.cluster.born, m.cluster.guessed, m.decisions.count
+	r.Born, r.Guessed, r.Decisions, r.Operations = m.cluster.born, m.cluster.guessed, m.decisions.count, m.operations.list
 	for _, t := range m.tokens {
 		if t.Revoked != nil {
 			r.RevokedTokens = append(r.RevokedTokens, t)
@@ -189,6 +193,8 @@ func (m *memory) reachAfter(e effect) Reach {
 		}
 	case f.Hiding != nil && f.Hiding.Hidden:
 		next.Hidings, next.HiddenShots = []Hiding{*f.Hiding}, m.shotOf(f.Hiding.Photo)
+	case f.Operations != nil:
+		next.Operations = m.operations.list.Join(f.Operations.Purged)
 	case f.Cluster != nil:
 		next.Born = m.cluster.with(f.Cluster).born
 	case f.Reborn != nil:

@@ -74,7 +74,7 @@ func (c command) isDecision() bool {
 	if c.Calls != nil {
 		return c.Calls.Decision != nil
 	}
-	return cmp.Or(c.Rule != nil, c.SetRules != nil, c.AcceptLoss != nil, c.Revoke != nil, c.Token != nil, c.Hide != nil, c.Handle != nil, c.Enrol != nil, c.Retire != nil, c.Amend != nil, c.Regain != nil)
+	return cmp.Or(c.Rule != nil, c.SetRules != nil, c.AcceptLoss != nil, c.Revoke != nil, c.Token != nil, c.Hide != nil, c.Handle != nil, c.Enrol != nil, c.Retire != nil, c.Amend != nil, c.Begin != nil, c.Regain != nil)
 }
 
 func (f fact) decisionID() uint64 { return cmp.Or(f.Regained, f.Nonce) }

@@ -39,13 +39,12 @@ func (l *Ledger) Replicate(log Log) { l.log = log }
 
 // submit carries out a command, at every hub.
 func (l *Ledger) submit(c command) (e effect, err error) {
-	if c.Decided, c.Warrant = c.isDecision(), l.warrant; l.log != nil {
+	if c.Decided, c.Warrant, c.In = c.isDecision(), l.warrant, l.view().operations.held; l.log != nil {
 		return l.replicate(c)
 	}
 	// A lone hub's disk takes one command at a time, whatever its size.
 	if full := l.queue.Do(c.class(), commit.Window, func() error {
-		l.applying.Lock()
-		defer l.applying.Unlock()
+		defer l.lockFor(c)()
 		e, err = l.apply(c, 0)
 		return nil
 	}); full != nil {
@@ -113,15 +112,14 @@ func commandIn(entry []byte) (c command, _ error) {
 // before. A refused command is no error, since every hub refuses it alike. After
 // an error this ledger has fallen out of step, and must be opened again.
 func (l *Ledger) Apply(index uint64, entry []byte) error {
-	l.applying.Lock()
-	defer l.applying.Unlock()
-	if index <= l.mem.applied {
+	if index <= l.Applied() {
 		return nil
 	}
 	c, err := commandIn(entry)
 	if err != nil {
 		return fmt.Errorf("entry %d of the hubs' log is damaged: %w; empty this hub's folder and start it again", index, err)
 	}
+	defer l.lockFor(c)()
 	ticket, _ := l.tickets.Load(c.Ticket)
 	own, isOwn := ticket.(*proposal)
 	if isOwn && c.Step != nil {

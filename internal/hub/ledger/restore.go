@@ -39,6 +39,9 @@ func (d *disk) restore(m *memory) error {
 	if err != nil {
 		return err
 	}
+	if photos.After == m.facts { // Only the start of an operation has sealed every fact.
+		m.hiddenShots = photos.HiddenShots
+	}
 	if err := d.replay(m, photos); err != nil {
 		return d.damaged(factsBucket, err)
 	}
@@ -60,7 +63,7 @@ func (d *disk) restore(m *memory) error {
 	if m.draft, err = d.storedDraft(); err != nil {
 		return err
 	}
-	if len(m.published) > 0 || m.reborn {
+	if len(m.published) > 0 || m.reborn || m.operations.held != 0 {
 		if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
 			return err
 		}

@@ -77,9 +77,9 @@ func (l *Ledger) RenewLexicon(at time.Time) (bool, error) {
 	return err == nil, err
 }
 
-// MarkDrill makes the cluster an exercise, unless it is one.
+// MarkDrill makes a cluster's first operation an exercise, unless it is one or has ended.
 func (l *Ledger) MarkDrill(at time.Time) error {
-	if now, _ := l.NewestRules(); now.Settings.Drill {
+	if now, _ := l.NewestRules(); now.Settings.Drill || len(l.view().operations.list) > 0 {
 		return nil
 	}
 	_, err := l.SetRules(RulesChange{By: "the settings", At: at, Drill: true})

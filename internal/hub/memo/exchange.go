@@ -26,6 +26,8 @@ type exchange struct {
 	holding bool
 	held    [][]byte
 	ended   bool
+	// taking guards those, since a Gate opens from another goroutine.
+	taking sync.Mutex
 
 	mu sync.Mutex
 	// kept is the head of the memo that the cloudlet has, or will once unsent has followed. resting is true for a while after a piece was sent.
@@ -46,6 +48,8 @@ func (k *Keeper) Meet(conn *link.Conn, asker *dispatch.Asker, pass func([]byte, 
 
 // take is the link's handler.
 func (e *exchange) take(msg []byte, err error) {
+	e.taking.Lock()
+	defer e.taking.Unlock()
 	if e.ended {
 		return
 	}
@@ -55,11 +59,15 @@ func (e *exchange) take(msg []byte, err error) {
 	if e.ended = err != nil; e.ended {
 		e.pass(nil, err)
 	} else if !e.holding {
-		for _, msg := range e.held {
-			e.pass(msg, nil)
-		}
-		e.held = nil
+		e.passHeld()
 	}
+}
+
+func (e *exchange) passHeld() {
+	for _, msg := range e.held {
+		e.pass(msg, nil)
+	}
+	e.held = nil
 }
 
 func (e *exchange) sort(msg []byte) error {
@@ -153,7 +161,23 @@ func (e *exchange) takeMemo(signed []byte) {
 
 // agree lets the rounds go ahead with a cloudlet that keeps the memo with this head.
 func (e *exchange) agree(kept head) {
-	e.expected, e.holding, e.kept = 0, false, kept
+	later := func() {
+		e.taking.Lock()
+		defer e.taking.Unlock()
+		if !e.ended {
+			e.begin(kept)
+			e.passHeld()
+		}
+	}
+	if e.expected, e.holding = 0, true; e.Gate == nil || e.Gate(e.conn, kept.born != 0 && e.current.Load().saysAs(kept), later) {
+		e.begin(kept)
+	} else {
+		e.direct(e.directory())
+	}
+}
+
+func (e *exchange) begin(kept head) {
+	e.holding, e.kept = false, kept
 	// A link that has been replaced must not take its successor's place.
 	for old, loaded := e.heard.LoadOrStore(e.conn.Peer(), e); loaded && e.conn.Err() == nil && !e.heard.CompareAndSwap(e.conn.Peer(), old, e); {
 		old, _ = e.heard.Load(e.conn.Peer())

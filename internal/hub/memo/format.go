@@ -11,6 +11,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/geo"
+	"crest/internal/model/operation"
 	"crest/internal/photo"
 )
 
@@ -22,7 +23,8 @@ import (
 //	1 byte   memoFormat
 //	24 bytes the ledger's Tip
 //	lists    revoked keys, the hashes of revoked tokens, cloudlets known by ID alone,
-//	         enrolled cloudlets with their sites and terms, and the latest hidden photos
+//	         enrolled cloudlets with their sites and terms, and the latest hidden photos;
+//	         then the operations, if the first has ended
 //
 // Format 2 lacks the tip, and format 1 the last two lists too.
 const memoFormat = 3
@@ -57,6 +59,7 @@ func encodeMemo(r ledger.Reach, tip ledger.Tip) []byte {
 	}
 	writeMembers(&w, enrolled)
 	writeHidings(&w, r)
+	writeOperations(&w, r.Operations)
 	sum := sha256.Sum256(w)
 	var start wire.Writer
 	start.Fixed64(uint64(r.Born))
@@ -119,6 +122,7 @@ func decodeMemo(memo []byte, now time.Time) (ledger.Reach, error) {
 	if format > 1 {
 		readMembers(r, &reach, now)
 		readHidings(r, &reach)
+		reach.Operations = readOperations(r)
 	}
 	return reach, r.End()
 }
@@ -195,4 +199,23 @@ func readHidings(r *wire.Reader, reach *ledger.Reach) {
 			reach.HiddenShots = append(reach.HiddenShots, shot)
 		}
 	}
+}
+
+func writeOperations(w *wire.Writer, list operation.List) {
+	for _, o := range list {
+		w.Int(int64(o.ID))
+		w.Text(o.Name)
+		w.Bool(o.Drill)
+		w.Int(int64(o.Drift))
+		w.Int(o.Purged.At)
+	}
+}
+
+func readOperations(r *wire.Reader) (list operation.List) {
+	for r.More() {
+		o := operation.Operation{ID: operation.ID(r.Int()), Name: r.Text(), Drill: r.Bool(), Drift: time.Duration(r.Int())}
+		o.Purged.At = r.Int()
+		list = list.Join(operation.List{o})
+	}
+	return list
 }

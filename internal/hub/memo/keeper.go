@@ -58,7 +58,12 @@ type Keeper struct {
 	// Steward keeps each health.Report, and waiting is told the number of waiting calls that comes with it.
 	Steward *steward.Steward
 	waiting func(cloudlet string, calls int)
+	// Gate, if it is set before Meet, decides when a link's rounds and memos may begin.
+	Gate Gate
 }
+
+// Gate returns true if they may at once, and else calls later from another goroutine, if ever. hasMemo means that the cloudlet's lists are the current ones.
+type Gate func(conn *link.Conn, hasMemo bool, later func()) (now bool)
 
 // edition is one edition of the memo. It is empty until the history has begun.
 type edition struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/hub/consensus"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/membership"
 )
 
@@ -17,7 +18,7 @@ type afterSettingAside struct {
 
 func (a *afterSettingAside) Unwrap() error { return a.error }
 
-// Restarting runs a hub again each time that it has had to give way to the others' history.
+// Restarting runs a hub again each time that it has had to give way to the others' history, or a new operation has begun.
 func Restarting(dir string, run func() error) error {
 	for {
 		switch err := run(); {
@@ -39,6 +40,7 @@ func Restarting(dir string, run func() error) error {
 			}
 		case errors.Is(err, consensus.ErrContradicted):
 			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
+		case errors.Is(err, ledger.ErrNextOperation):
 		case errors.Is(err, membership.ErrNoLongerAlone):
 			slog.Info(membership.ErrNoLongerAlone.Error())
 		default:

@@ -47,6 +47,8 @@ const (
 	Canvass
 	// Hidden tells which photos are. See package hidden.
 	Hidden
+	// Operations brings an operation.Order.
+	Operations
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.

@@ -53,6 +53,8 @@ type Step struct {
 	Teaching *Teaching `json:"teaching,omitempty"`
 	// Start, on the first step of a node that is cut off, is the step.State that it began with.
 	Start json.RawMessage `json:"start,omitempty"`
+	// After, on the first step of an operation that follows another, is what the earlier ones have used.
+	After *Incarnation `json:"after_operation,omitempty"`
 	// Joined are the announcements of provisional IDs that its ranking has after its own, unless they must wait for a later one.
 	Joined []Change `json:"joined,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.

@@ -112,6 +112,9 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 			return nil, fmt.Errorf("step %d starts from no state; save all of /v1/local/steps", record.Index)
 		}
 	}
+	if record.After != nil {
+		f.state = step.StartAfter(*record.After)
+	}
 	if record.Incarnation != nil {
 		f.state = step.Reincarnate(f.state, *record.Incarnation)
 	}

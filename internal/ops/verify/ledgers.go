@@ -1,10 +1,12 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"reflect"
+	"slices"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
@@ -17,18 +19,10 @@ type hubLedger struct {
 	hub string
 }
 
-// longestLedger returns the ledger that reaches furthest, once every other has
-// proved to be a beginning of it, and the hubs that have none.
-func longestLedger(c *cluster.Cluster) (_ *ledger.Ledger, absent []string, err error) {
-	var all []hubLedger
-	var longest hubLedger
-	defer func() {
-		for _, book := range all {
-			if err != nil || book != longest {
-				book.Close()
-			}
-		}
-	}()
+type hubLedgers []hubLedger
+
+// openLedgers opens every hub's, and names the hubs of several that have none.
+func openLedgers(c *cluster.Cluster) (all hubLedgers, absent []string, _ error) {
 	for _, hub := range c.Hubs {
 		book, err := ledger.OpenReadOnly(c.StateOf(config.HubKind, hub.ID))
 		if errors.Is(err, fs.ErrNotExist) && len(c.Hubs) > 1 {
@@ -36,24 +30,39 @@ func longestLedger(c *cluster.Cluster) (_ *ledger.Ledger, absent []string, err e
 			continue
 		}
 		if err != nil {
+			all.close()
 			return nil, nil, err
 		}
-		if all = append(all, hubLedger{book, hub.ID}); len(all) == 1 || book.Reach().Facts > longest.Reach().Facts {
-			longest = all[len(all)-1]
-		}
+		all = append(all, hubLedger{book, hub.ID})
 	}
 	if len(all) == 0 {
 		return nil, nil, errors.New("no hub has a ledger; let the cluster run for an epoch first")
 	}
+	return all, absent, nil
+}
+
+func (all hubLedgers) close() {
+	for _, book := range all {
+		book.Close()
+	}
+}
+
+func (all hubLedgers) longest() hubLedger {
+	return slices.MaxFunc(all, func(a, b hubLedger) int { return cmp.Compare(a.Facts(), b.Facts()) })
+}
+
+// compare checks that each is a beginning of the longest.
+func (all hubLedgers) compare() error {
+	longest := all.longest()
 	for _, book := range all {
 		if book == longest {
 			continue
 		}
 		if err := book.isBeginningOf(longest); err != nil {
-			return nil, nil, fmt.Errorf("the ledgers of hubs %s and %s: %w", book.hub, longest.hub, err)
+			return fmt.Errorf("the ledgers of hubs %s and %s: %w", book.hub, longest.hub, err)
 		}
 	}
-	return longest.Ledger, absent, nil
+	return nil
 }
 
 func (l hubLedger) isBeginningOf(longer hubLedger) error {

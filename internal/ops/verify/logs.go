@@ -14,6 +14,7 @@ import (
 	"crest/internal/cloudlet/votes"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/cluster"
 	"crest/internal/step/tally"
@@ -26,19 +27,20 @@ type logs map[string]*log
 
 type log struct {
 	dir   string
+	in    operation.ID
 	store *store.Store
 	votes *votes.Cache
 }
 
 // newLogs finds the logs of a cluster. A cloudlet that was enrolled while
 // the hubs ran need not be in cluster.json.
-func newLogs(c *cluster.Cluster, enrolled []ledger.Member) logs {
+func newLogs(c *cluster.Cluster, enrolled []ledger.Member, in operation.ID) logs {
 	all := logs{}
 	for _, m := range enrolled {
-		all[m.ID] = &log{dir: c.StateOf(config.CloudletKind, m.ID)}
+		all[m.ID] = &log{dir: c.StateOf(config.CloudletKind, m.ID), in: in}
 	}
 	for _, node := range c.Cloudlets {
-		all[node.ID] = &log{dir: c.StateOf(config.CloudletKind, node.ID)}
+		all[node.ID] = &log{dir: c.StateOf(config.CloudletKind, node.ID), in: in}
 	}
 	return all
 }
@@ -81,7 +83,7 @@ func (l *log) open(id string) (err error) {
 	if l.store != nil {
 		return nil
 	}
-	l.store, err = store.OpenReadOnly(l.dir, store.WithProducer(id))
+	l.store, err = store.OpenReadOnly(l.dir, store.WithProducer(id), store.InOperation(l.in))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", errGone, err)
 	}

@@ -22,39 +22,33 @@ import (
 	"crest/internal/step"
 )
 
-// Cluster checks every published ranking of the cluster in dir, and tells out
+// Cluster checks every published ranking of every operation of the cluster in dir, and tells out
 // what it found. It reads nothing outside dir, and returns nil only if all were checked and are equal.
 func Cluster(ctx context.Context, dir string, out io.Writer) error {
-	return checkCluster(ctx, dir, false, out)
+	return Check(ctx, dir, Options{}, out)
 }
 
 // SinceUpgrade is Cluster for the rankings that this version of the computation made.
 func SinceUpgrade(ctx context.Context, dir string, out io.Writer) error {
-	return checkCluster(ctx, dir, true, out)
+	return Check(ctx, dir, Options{SinceUpgrade: true}, out)
 }
 
-func checkCluster(ctx context.Context, dir string, sinceUpgrade bool, out io.Writer) error {
-	c, err := cluster.Load(dir)
-	if err != nil {
-		return err
-	}
-	book, absent, err := longestLedger(c)
-	if err != nil {
-		return err
-	}
-	defer book.Close()
-	for _, hub := range absent {
-		fmt.Fprintf(out, "hub %s has no ledger\n", hub)
-	}
+var (
+	errNoRanking   = errors.New("the ledger holds no ranking to check; let the cluster run for an epoch first")
+	errOnlyEarlier = errors.New("an earlier release made every ranking; verify with that release, or let the cluster run for an epoch first")
+)
+
+// checkLedger checks one operation.
+func checkLedger(ctx context.Context, c *cluster.Cluster, book *ledger.Ledger, absent []string, sinceUpgrade bool, out io.Writer) error {
 	steps, err := book.Steps()
 	if err != nil {
 		return err
 	}
 	rankings := countRankings(steps.Steps)
 	if rankings == 0 {
-		return errors.New("the ledger holds no ranking to check; let the cluster run for an epoch first")
+		return errNoRanking
 	}
-	logs := newLogs(c, book.Fleet())
+	logs := newLogs(c, book.Fleet(), book.Operation().ID)
 	defer logs.close()
 
 	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, replaced: logs.replaced(book.Marks()), fold: central.NewFoldOf(logs, steps), out: out}
@@ -68,7 +62,7 @@ func checkCluster(ctx context.Context, dir string, sinceUpgrade bool, out io.Wri
 		return fmt.Errorf("%d rankings equal the centralized computation, but the ledger of hub %s could not be compared; copy its state here", a.checked, absent[0])
 	}
 	if a.earlier == rankings {
-		return errors.New("an earlier release made every ranking; verify with that release, or let the cluster run for an epoch first")
+		return errOnlyEarlier
 	}
 	if a.earlier > 0 && !sinceUpgrade {
 		return fmt.Errorf("all %d rankings since the upgrade equal the centralized computation, but only the earlier release could check the %d before it; "+

@@ -66,5 +66,6 @@
                 description: The cloudlets that a rank step learnt from, if some left while it counted again. Those are in no score.
                 properties: {producers: *step_producers, absent: {type: array, items: *string}, lesson: *integer}
               incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
+              after_operation: {type: object, description: "On an operation's first step, what the earlier operations have used.", properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
               start: {type: object, description: "On the first step of a node that works by itself, the state that it began with."}
               joined: {type: array, items: {type: object}, description: The announcements of where provisional IDs lead.}

@@ -26,6 +26,7 @@
           description: What is wrong with any hub or cloudlet, as far as this hub hears of it. Grave ones come first. More kinds may be added.
           items: {type: object, required: [node, kind, grave, text], properties: {node: *string, kind: {type: string, example: disk-full}, grave: {type: boolean, description: "Whether pleas for help may be refused, or calls stuck."}, text: {type: string, description: The effect and the remedy.}}}
         cluster: {type: string, description: The cluster's ID.}
+        operation: {type: string, description: "The name of the running operation. A cluster's first has none."}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string
         role: {type: string, enum: [lone, leader, follower, provisional]}

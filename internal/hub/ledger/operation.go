@@ -1,0 +1,293 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/model/call"
+	"crest/internal/model/homeward"
+	"crest/internal/model/operation"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step"
+)
+
+// A ledger's live file, steps and calls are those of one operation. Beginning the next replaces the file (operation_file.go).
+// Memory never follows that, so nothing that has read one operation's steps can meet another's: the ledger fails, and the hub opens it again.
+
+var (
+	// ErrNextOperation is the Err of a ledger whose file now holds a later operation.
+	ErrNextOperation = fmt.Errorf("%w: the hubs are starting a new operation; try again in a moment", ErrUnavailable)
+	// ErrCallsCame refuses a drill that would take the place of calls which nobody has looked at.
+	ErrCallsCame = fmt.Errorf("%w: calls have come meanwhile", ErrStale)
+
+	// ErrNoRecord is the error for opening an operation that is gone.
+	ErrNoRecord = errors.New("the hubs have no record of that operation")
+
+	errEndedOperation = fmt.Errorf("%w: that was meant for an operation that has ended", ErrUnavailable)
+)
+
+// Beginning ends the running operation, and begins another.
+type Beginning struct {
+	Operation operation.Operation `json:"operation"`
+	// Handovers, by cloudlet, need only Drift, Sent and Carried.
+	Handovers map[string]operation.Handover `json:"handovers,omitempty"`
+	// Calls are the first entries of its journal. They were worked out from so many entries of the last.
+	Calls     []*call.Entry `json:"calls,omitempty"`
+	CallsSeen uint64        `json:"calls_seen,omitempty"`
+}
+
+// beganFact is the last fact of one operation, and the first that the next one's file holds.
+type beganFact struct {
+	Operations operation.List                `json:"operations"`
+	Handovers  map[string]operation.Handover `json:"handovers,omitempty"`
+	// Ended is the operation whose record lies in the volumes after the last one's, through the one that ends with this fact.
+	Ended operation.ID        `json:"ended"`
+	Used  ranking.Incarnation `json:"used"`
+	// Places are the rulings that add to the gazetteer.
+	Places []rules.Ruling `json:"places,omitempty"`
+	// AfterRestore means that the operation had begun before, in a history that was lost.
+	AfterRestore bool `json:"after_restore,omitempty"`
+}
+
+// operationsFact records a purge, or how far some nodes have come.
+type operationsFact struct {
+	Purged   operation.List                `json:"purged,omitempty"`
+	Progress map[string]operation.Progress `json:"progress,omitempty"`
+}
+
+type operationMemory struct {
+	// list goes beyond held if a restore has gone back to an ended operation.
+	list operation.List
+	held operation.ID
+	// began has each beganFact, with its number.
+	began []keptFact[*beganFact]
+	// progress is replaced, never changed.
+	progress map[string]operation.Progress
+}
+
+// last returns the fact that began the operation which is held, and a zero one for the first.
+func (o operationMemory) last() keptFact[*beganFact] {
+	if len(o.began) == 0 {
+		return keptFact[*beganFact]{}
+	}
+	return o.began[len(o.began)-1]
+}
+
+// Operations lists every operation, the running one last. It is never empty.
+func (l *Ledger) Operations() operation.List { return new(l.view()).listOperations() }
+
+func (m *memory) listOperations() operation.List {
+	if m.operations.held != 0 {
+		return m.operations.list
+	}
+	return m.operations.list.Join(operation.List{{Drill: m.newest().rules.Settings.Drill}})
+}
+
+// Operation returns the one whose rankings and calls the ledger holds.
+func (l *Ledger) Operation() operation.Operation { return new(l.view()).heldOperation() }
+
+func (m *memory) heldOperation() operation.Operation {
+	list := m.listOperations()
+	i, _ := list.Index(m.operations.held)
+	return list[i]
+}
+
+// HoldsEndedOperation is true after a restore from an earlier operation, until a leader has begun the running one again.
+func (l *Ledger) HoldsEndedOperation() bool {
+	o := l.view().operations
+	return o.list.Running().ID != o.held
+}
+
+// OrderFor returns what a cloudlet must be told of the operations.
+func (l *Ledger) OrderFor(cloudlet string) operation.Order {
+	o := l.view().operations
+	order := operation.Order{List: o.list.WithoutAuthors(), Handovers: map[operation.ID]operation.Handover{}}
+	for _, began := range o.began {
+		if handover, known := began.Fact.Handovers[cloudlet]; known {
+			order.Handovers[began.Fact.Operations.Running().ID] = handover
+		}
+	}
+	return order
+}
+
+// Begin carries out a Beginning. Afterwards the ledger has failed with ErrNextOperation, at every hub.
+func (l *Ledger) Begin(b Beginning) error {
+	_, err := l.submit(command{Begin: &b})
+	return err
+}
+
+// Purge records that an ended operation is to be deleted everywhere.
+func (l *Ledger) Purge(id operation.ID, by string, at time.Time) error {
+	purged := operation.List{{ID: id, Purged: operation.Purge{By: by, At: at.UnixMilli()}}}
+	_, err := l.submit(command{Operations: &operationsFact{Purged: purged}})
+	return err
+}
+
+// NoteProgress records how far some nodes have followed the operations.
+func (l *Ledger) NoteProgress(byNode map[string]operation.Progress) error {
+	_, err := l.submit(command{Operations: &operationsFact{Progress: byNode}})
+	return err
+}
+
+// Progress returns the last that was noted of each node.
+func (l *Ledger) Progress() map[string]operation.Progress { return l.view().operations.progress }
+
+func (m *memory) decideOperations(f *operationsFact) (effect, error) {
+	for _, o := range f.Purged {
+		if _, known := m.operations.list.Index(o.ID); !known || o.ID >= m.operations.held {
+			return effect{}, &Conflict{"only an operation that has ended can be purged; start the next one first"}
+		}
+		if err := checkAuthor(o.Purged.By); err != nil {
+			return effect{}, err
+		}
+	}
+	return effect{fact: fact{Operations: f}, repeated: f.Progress == nil && m.operations.list.Covers(f.Purged)}, nil
+}
+
+func (o *operationMemory) absorb(f *operationsFact) {
+	if o.list = o.list.Join(f.Purged); f.Progress != nil {
+		progress := map[string]operation.Progress{}
+		maps.Copy(progress, o.progress)
+		maps.Copy(progress, f.Progress)
+		o.progress = progress
+	}
+}
+
+func (m *memory) decideBeginning(b *Beginning) (effect, error) {
+	list, next, ended := m.listOperations(), b.Operation, m.heldOperation()
+	f := &beganFact{Operations: list.Join(operation.List{next}), Ended: ended.ID, Used: m.reach().Incarnation, Places: placesOf(m.newest().rules)}
+	if f.AfterRestore = list.Running().ID != ended.ID; f.AfterRestore && next.ID != list.Running().ID {
+		return effect{}, ErrNextOperation
+	}
+	if !f.AfterRestore {
+		if err := m.checkBeginning(b); err != nil {
+			return effect{}, err
+		}
+		f.Handovers = m.handovers(b.Handovers)
+	}
+	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
+	if f.AfterRestore && m.reborn {
+		nothingKept := ranking.Incarnation{Epoch: m.past.Epoch, LastID: m.past.LastID, LastChange: m.past.LastChange}
+		e.state = step.Reincarnate(e.state, nothingKept)
+	}
+	firstEpoch := m.newest().rules.Settings.EpochOf(next.ID.Time())
+	for id, mark := range m.marks {
+		mark.LastStep, mark.RemembersFrom, mark.Former = 0, 0, nil
+		if ended.Drill || f.AfterRestore { // What a real operation has not counted goes to the next.
+			mark.Gaps = slices.DeleteFunc(slices.Clone(mark.Gaps), func(g ranking.Gap) bool { return g.Epoch < firstEpoch })
+		}
+		e.marks[id] = mark
+	}
+	return e, nil
+}
+
+func (m *memory) checkBeginning(b *Beginning) error {
+	list, next := m.listOperations(), b.Operation
+	if err := errors.Join(operation.CheckName(next.Name), checkAuthor(next.By)); err != nil {
+		return refuse("%v", err)
+	}
+	if taken, found := list.Named(next.Name); found {
+		return &Conflict{fmt.Sprintf("this cluster has had an operation named %q; choose a new name", taken.Title())}
+	}
+	if next.ID <= list.Running().ID {
+		return &Conflict{"the running operation began at a later time than this hub's clock shows; try again"}
+	}
+	if next.Drill && !list.Running().Drill && b.CallsSeen != m.callEntries {
+		return ErrCallsCame
+	}
+	return nil
+}
+
+// handovers adds how far each cloudlet's log has been counted.
+func (m *memory) handovers(given map[string]operation.Handover) map[string]operation.Handover {
+	all := map[string]operation.Handover{}
+	maps.Copy(all, given)
+	for id, mark := range m.marks {
+		h := all[id]
+		h.Counted, h.Cut, h.Hash = mark.Cut, mark.Cut, mark.Hash
+		for _, gap := range mark.Gaps {
+			h.Counted = min(h.Counted, gap.After)
+		}
+		all[id] = h
+	}
+	return all
+}
+
+// placesOf returns the rulings in force that are about the map and no event, numbered anew.
+func placesOf(r *rules.Rules) (kept []rules.Ruling) {
+	for _, ruling := range r.InForce() {
+		if ruling.Action == rules.AddPlace || ruling.Action == rules.AddAlias && len(ruling.Events) == 0 {
+			ruling.Seq, ruling.FromEpoch, ruling.Note = uint64(len(kept)+1), 0, ""
+			kept = append(kept, ruling)
+		}
+	}
+	return kept
+}
+
+// outlastsItsOperation is true of any new kind of fact that is kept as rare.
+func (f fact) outlastsItsOperation() bool {
+	return !cmp.Or(f.Ruled != nil, f.Expired != "", f.Dropped != nil, f.Loss != nil, f.Custody != nil, f.Claims != nil, f.Provisional != nil, f.Photos != nil, f.Calls != 0)
+}
+
+// absorbBeginning follows the facts that have outlasted the operation before.
+func (m *memory) absorbBeginning(f *beganFact) {
+	o := &m.operations
+	o.list, o.held = o.list.Join(f.Operations), f.Operations.Running().ID
+	o.began = append(slices.Clip(o.began), keptFact[*beganFact]{m.facts, f})
+	last := m.newest()
+	r := *last.rules
+	r.Settings.Drill, r.Rulings, r.Carried, r.Moving = f.Operations.Running().Drill, f.Places, nil, nil
+	m.editions, m.headEdition, m.rulings = []*edition{m.editions[0], newEdition(&r, 0, last.file)}, 1, nil
+	m.reborn, m.remembered, m.lostLatest = m.reborn && f.AfterRestore, step.Remembered{}, nil
+	if began := o.held.Time(); began.After(m.rebornAt) { // Those who follow the calls start again, as after a restore.
+		m.rebornAt = began
+	}
+}
+
+// markFirstStep has an operation's first step say what it starts from.
+func (m *memory) markFirstStep(s *ranking.Step) {
+	if began := m.operations.last().Fact; began != nil && len(m.published) == 0 {
+		s.After = &began.Used
+	}
+}
+
+// isOfAnEndedOperation reports whether a Tip is from before the operation that is held.
+func (m *memory) isOfAnEndedOperation(t Tip) bool {
+	began := m.operations.last()
+	return began.Fact != nil && t.Facts <= began.N+m.lostFacts && t.Epoch <= began.Fact.Used.Epoch
+}
+
+// lineageAtBeginning is zero in a cluster's first operation.
+func (m *memory) lineageAtBeginning() Lineage {
+	if i := slices.IndexFunc(m.ends, func(p Point) bool { return p.Facts == m.operations.last().N }); i >= 0 {
+		return Lineage{m.ends[i].Facts, m.ends[i].Digest}
+	}
+	return Lineage{}
+}
+
+// withoutEndedDrills leaves out the messages and the decision that a node has brought from a drill that is over.
+// A message that stands for others stays, since those may be later.
+func (m *memory) withoutEndedDrills(e *call.Entry) *call.Entry {
+	list := m.operations.list
+	if len(list) == 0 {
+		return e
+	}
+	isPlayed := func(c call.Call) bool { return c.More == 0 && list.WasDrill(c.Received) }
+	kept := *e
+	kept.Quotes = slices.DeleteFunc(slices.Clone(e.Quotes), func(q *call.Quote) bool { return isPlayed(q.Call) })
+	kept.Deliveries = slices.Clone(e.Deliveries)
+	for i, d := range kept.Deliveries {
+		if slices.ContainsFunc(d.Calls, isPlayed) {
+			kept.Deliveries[i].Calls = slices.DeleteFunc(slices.Clone(d.Calls), isPlayed)
+		}
+	}
+	if d := e.Decision; d != nil && homeward.IsOfAnEndedDrill(d, list) {
+		kept.Decision = nil
+	}
+	return &kept
+}

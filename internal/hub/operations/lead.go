@@ -1,0 +1,152 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/lifeline"
+	"crest/internal/model/operation"
+)
+
+// firstPause follows a cloudlet's first answer that leaves something undone. The pauses double, up to an epoch.
+// Answers are committed together, at most once in noteGap.
+const firstPause, noteGap = 250 * time.Millisecond, 200 * time.Millisecond
+
+// Lead has the cloudlets follow the operations, for one term of a leader. Nothing is taken from a link until its cloudlet
+// is known to work in the running operation. A cloudlet gets that operation's memo only afterwards, so on its later links the memo is the proof.
+type Lead struct {
+	ledger *ledger.Ledger
+	ctx    context.Context
+	// links has each cloudlet's newest *visit.
+	links sync.Map
+	heard chan struct{}
+
+	mu      sync.Mutex
+	unnoted map[string]operation.Progress
+}
+
+type visit struct {
+	conn  *link.Conn
+	asker *dispatch.Asker
+	// start begins the hub's work on the link, but for the rounds.
+	start  func()
+	asking sync.Mutex
+}
+
+// NewLead first begins the running operation again, if a restore has gone back to an ended one. The hub must then start again.
+func NewLead(ctx context.Context, l *ledger.Ledger) (*Lead, error) {
+	if l.HoldsEndedOperation() {
+		slog.Warn("the ledger is of an operation that has ended, so the running one begins again")
+		if err := l.Begin(ledger.Beginning{Operation: l.Operations().Running()}); err != nil {
+			return nil, err
+		}
+		return nil, ledger.ErrNextOperation
+	}
+	return &Lead{ledger: l, ctx: ctx, heard: make(chan struct{}, 1), unnoted: map[string]operation.Progress{}}, nil
+}
+
+// Meet calls start for a new link, now or after Admit. A cloudlet of another release cannot be told, so only its calls are taken, as ever.
+func (l *Lead) Meet(conn *link.Conn, asker *dispatch.Asker, start func()) {
+	if l.ledger.Operation().ID == 0 || conn.Foreign() {
+		start()
+		return
+	}
+	l.links.Store(conn.Peer(), &visit{conn: conn, asker: asker, start: sync.OnceFunc(start)})
+}
+
+// Admit is a memo.Gate.
+func (l *Lead) Admit(conn *link.Conn, hasMemo bool, follows func()) (now bool) {
+	if l.ledger.Operation().ID == 0 {
+		return true
+	}
+	found, _ := l.links.Load(conn.Peer())
+	v, isOwn := found.(*visit)
+	if !isOwn || v.conn != conn {
+		return false
+	}
+	if hasMemo {
+		v.start()
+		follows = nil
+	}
+	if !hasMemo || !l.isDone(conn.Peer()) {
+		go l.ask(v, follows)
+	}
+	return hasMemo
+}
+
+// isDone reports whether the ledger has it that a cloudlet and its mirror have done all that the operations ask.
+func (l *Lead) isDone(cloudlet string) bool {
+	list, progress := l.ledger.Operations(), l.ledger.Progress()
+	mirror, hasMirror := progress[mirrorNode(cloudlet)]
+	return progress[cloudletNode(cloudlet)].Covers(list) && (!hasMirror || mirror.Covers(list))
+}
+
+// ask gives a cloudlet its order until it has done all of it, or the link ends. It calls follows, unless that is nil, at the first answer.
+func (l *Lead) ask(v *visit, follows func()) {
+	v.asking.Lock()
+	defer v.asking.Unlock()
+	cloudlet, epoch := v.conn.Peer(), l.ledger.FirstRules().Settings.Epoch()
+	for pause := firstPause; v.conn.Err() == nil; pause = min(2*pause, max(epoch, firstPause)) {
+		order := l.ledger.OrderFor(cloudlet)
+		reply, err := lifeline.Ask[operation.Reply](l.ctx, v.asker, dispatch.Operations, order)
+		if err != nil && !errors.As(err, new(dispatch.Refusal)) {
+			return
+		}
+		// One that cannot follow yet, as while it holds reports for its mirror, still has its calls taken. The ledger leaves out a drill's.
+		if v.start(); err == nil {
+			if l.note(cloudlet, reply); follows != nil {
+				follows()
+				follows = nil
+			}
+			if reply.Covers(order.List) && (reply.Mirror == nil || reply.Mirror.Covers(order.List)) {
+				return
+			}
+		}
+		if !sleep.For(l.ctx, pause) {
+			return
+		}
+	}
+}
+
+func (l *Lead) note(cloudlet string, reply operation.Reply) {
+	news := map[string]operation.Progress{cloudletNode(cloudlet): reply.Progress}
+	if reply.Mirror != nil {
+		news[mirrorNode(cloudlet)] = *reply.Mirror
+	}
+	known := l.ledger.Progress()
+	maps.DeleteFunc(news, func(node string, p operation.Progress) bool { was, has := known[node]; return has && was.Equal(p) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.Copy(l.unnoted, news)
+	select {
+	case l.heard <- struct{}{}:
+	default:
+	}
+}
+
+// Run commits the cloudlets' answers, until ctx ends.
+func (l *Lead) Run(ctx context.Context) {
+	for sleep.For(ctx, noteGap) {
+		l.mu.Lock()
+		news := maps.Clone(l.unnoted)
+		l.mu.Unlock()
+		if len(news) == 0 {
+			select {
+			case <-l.heard:
+			case <-ctx.Done():
+			}
+		} else if l.ledger.NoteProgress(news) == nil {
+			l.mu.Lock()
+			maps.DeleteFunc(l.unnoted, func(node string, p operation.Progress) bool { noted, has := news[node]; return has && noted.Equal(p) })
+			l.mu.Unlock()
+		}
+	}
+}

@@ -1,0 +1,182 @@
+// Package operations lets one cluster go from a drill to a storm. Service starts an operation and opens the ended ones for readers.
+// Lead has the cloudlets follow. The ledger's part is in its operation.go, and journal/operations.md has the reasons.
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"crest/internal/base/durable"
+	"crest/internal/cloudlet"
+	"crest/internal/cloudlet/outbox"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/diskspace"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/votestore"
+	"crest/internal/model/homeward"
+	"crest/internal/model/operation"
+)
+
+const (
+	// Dir lies in a hub's folder, and has a folder for each ended operation, with its previews of photos.
+	Dir = "operations"
+	// A clock that has not heard the hubs falls behind by at most one part in driftShare. mostDrift bounds what one long-lost cloudlet leaves in doubt.
+	driftShare = 10_000
+	mostDrift  = time.Minute
+)
+
+func folderOf(hubDir string, id operation.ID) string {
+	return filepath.Join(hubDir, Dir, strconv.FormatInt(int64(id), 10))
+}
+
+// Enter readies a hub's folder for the operation that its ledger holds, before anything else there is opened.
+func Enter(dir string, l *ledger.Ledger) error {
+	running := l.Operation()
+	return operation.Enter(dir, running.ID, func(was operation.ID) error {
+		firstEpoch := l.FirstRules().Settings.EpochOf(running.ID.Time())
+		err := outbox.KeepOnly(dir, func(it homeward.Item) bool { return it.Outlasts(l.Operations(), firstEpoch) })
+		gallery, kept := filepath.Join(dir, diskspace.GalleryDir), folderOf(dir, was)
+		if durable.MakeDir(kept) == nil && os.Rename(gallery, filepath.Join(kept, diskspace.GalleryDir)) == nil {
+			err = errors.Join(err, durable.Sync(kept))
+		}
+		for _, name := range []string{diskspace.GalleryDir, calls.IndexDir, votestore.Dir, cloudlet.LocalDir} {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		return err
+	})
+}
+
+// Service is any hub's. It is safe for concurrent use.
+type Service struct {
+	Hub, Dir string
+	Ledger   *ledger.Ledger
+	Calls    *calls.Register
+	Now      func() time.Time
+
+	reading reading
+}
+
+// Withheld returns why the hub must serve nothing, or nil.
+func (s *Service) Withheld() error {
+	if s.Ledger.HoldsEndedOperation() || errors.Is(s.Ledger.Err(), ledger.ErrNextOperation) {
+		return ledger.ErrNextOperation
+	}
+	return nil
+}
+
+// Run returns ledger.ErrNextOperation once the hub must start again in another operation, or nil when ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.reading.close()
+	select {
+	case <-ctx.Done():
+	case <-s.Ledger.Failed():
+		if errors.Is(s.Ledger.Err(), ledger.ErrNextOperation) {
+			return ledger.ErrNextOperation
+		}
+		<-ctx.Done()
+	}
+	return nil
+}
+
+// Start ends the running operation and begins another, through a request's own ledger. Asking for the running one changes nothing.
+func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Request) (operation.Operation, error) {
+	ended := s.Ledger.Operation()
+	if ended.Name != "" && strings.EqualFold(ended.Name, r.Name) && ended.Drill == r.Drill {
+		return ended, nil
+	}
+	if err := operation.CheckName(r.Name); err != nil {
+		return ended, &ledger.Refusal{Reason: err.Error()}
+	}
+	if r.Carry && (ended.Drill || r.Drill) {
+		return ended, &ledger.Conflict{Reason: "calls are carried only from a real operation to a real one; leave out --carry"}
+	}
+	left, err := s.Calls.Unfinished(ctx, !ended.Drill && !r.Drill)
+	if err != nil {
+		return ended, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+	}
+	if !ended.Drill {
+		if err := s.checkRealEnd(r, left.Rows); err != nil {
+			return ended, err
+		}
+	}
+	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
+	now := s.Now()
+	b := ledger.Beginning{
+		Operation: operation.Operation{ID: operation.ID(now.UnixMilli()), Name: r.Name, Drill: r.Drill, By: r.By},
+		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries,
+	}
+	for _, h := range b.Handovers {
+		b.Operation.Drift = max(b.Operation.Drift, h.Drift)
+	}
+	if err = as.Begin(b); errors.Is(err, ledger.ErrCallsCame) {
+		err = fmt.Errorf("%w: %w; try again", ledger.ErrUnavailable, err)
+	}
+	return b.Operation, err
+}
+
+// checkRealEnd refuses to leave a real plea behind, or to let one pass for an actor's.
+func (s *Service) checkRealEnd(r operation.Request, open int) error {
+	refuse := func(format string, args ...any) error {
+		return &ledger.Conflict{Reason: fmt.Sprintf("the real operation %q ", s.Ledger.Operation().Title()) + fmt.Sprintf(format, args...)}
+	}
+	switch {
+	case open > 0 && r.Drill:
+		return refuse("has calls that are not closed (%d); close them before a drill", open)
+	case open > 0 && !r.Carry:
+		return refuse("has calls that are not closed (%d); close them, or give --carry to take them into the new operation", open)
+	case !r.Drill:
+		return nil
+	}
+	_, waiting := s.Calls.Counts()
+	away := slices.Collect(maps.Keys(waiting))
+	if latest := s.Ledger.Latest(); latest != nil {
+		marks, running := s.Ledger.Marks(), s.Ledger.FirstRules().Settings.EpochOf(s.Now())
+		for _, m := range latest.Missing {
+			member, _ := s.Ledger.Member(m.ID)
+			if _, hasRun := marks[m.ID]; hasRun && !member.Revoked && !member.RetiredBy(running) {
+				away = append(away, m.ID)
+			}
+		}
+	}
+	if slices.Sort(away); len(away) > 0 {
+		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back or retire them, and wait for a ranking", someOf(slices.Compact(away)))
+	}
+	return nil
+}
+
+func someOf(ids []string) string {
+	const most = 10
+	if len(ids) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(ids[:most], ", "), len(ids)-most)
+	}
+	return strings.Join(ids, ", ")
+}
+
+func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]operation.Handover {
+	all := map[string]operation.Handover{}
+	for _, m := range s.Ledger.Fleet() {
+		all[m.ID] = operation.Handover{Sent: left.Cursors[m.ID].Marks[0].Seq}
+	}
+	for _, q := range left.Messages {
+		if h, known := all[q.Producer]; known && q.Seq != 0 {
+			h.Carried = append(h.Carried, q.Seq)
+			all[q.Producer] = h
+		}
+	}
+	if latest := s.Ledger.Latest(); latest != nil {
+		for _, m := range latest.Missing {
+			h := all[m.ID]
+			h.Drift = min(max(now.Sub(m.Since), 0)/driftShare, mostDrift)
+			all[m.ID] = h
+		}
+	}
+	return all
+}

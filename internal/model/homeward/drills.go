@@ -1,0 +1,24 @@
+package homeward
+
+import (
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
+)
+
+// IsOfAnEndedDrill reports whether a decision was made in a drill that is over, or on one of its calls.
+func IsOfAnEndedDrill(d *call.Decision, operations operation.List) bool {
+	return operations.WasDrill(d.At) || d.Head != nil && operations.WasDrill(d.Head.Received)
+}
+
+// Outlasts reports whether news that the hubs lack still means something in the running operation, given that operation's first epoch.
+func (it Item) Outlasts(operations operation.List, firstEpoch int64) bool {
+	switch {
+	case it.Decision != nil:
+		return !IsOfAnEndedDrill(it.Decision, operations)
+	case it.Call != nil:
+		return !operations.WasDrill(it.Call.Received)
+	case it.Event != nil:
+		return it.Event.Epoch >= firstEpoch
+	}
+	return true
+}

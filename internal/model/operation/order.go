@@ -1,0 +1,75 @@
+package operation
+
+import (
+	"slices"
+	"time"
+)
+
+// Order tells a cloudlet of the operations, as a dispatch. It answers with a Reply once it works in the last.
+type Order struct {
+	List List `json:"list"`
+	// Handovers go by the operation that each begins. A restore can lose one.
+	Handovers map[ID]Handover `json:"handovers,omitempty"`
+}
+
+// Handover is what the hubs had from one cloudlet when an operation ended. A zero one says that they had nothing.
+type Handover struct {
+	// Drift is as in an Operation, for this cloudlet alone.
+	Drift time.Duration `json:"drift_ns,omitempty"`
+	// Rankings had counted all reports up to Counted, and the hubs had all calls up to Sent.
+	Counted uint64 `json:"counted,omitempty"`
+	Sent    uint64 `json:"sent,omitempty"`
+	// Those seqs are of the log that has Hash at Cut.
+	Cut  uint64 `json:"cut,omitempty"`
+	Hash uint64 `json:"hash,omitempty"`
+	// Carried are the messages of the calls that go on in the next operation.
+	Carried []uint64 `json:"carried,omitempty"`
+}
+
+// Progress is how far one node has followed a List.
+type Progress struct {
+	Running ID `json:"running"`
+	// Erased are the purged operations of which it holds nothing.
+	Erased []ID `json:"erased,omitempty"`
+}
+
+// Covers reports whether the node has done all that a list asks.
+func (p Progress) Covers(l List) bool {
+	return p.Running >= l.Running().ID && !slices.ContainsFunc(l.Purged(), func(id ID) bool { return !slices.Contains(p.Erased, id) })
+}
+
+// Equal reports whether two say the same.
+func (p Progress) Equal(other Progress) bool {
+	return p.Running == other.Running && slices.Equal(p.Erased, other.Erased)
+}
+
+// Reply is a cloudlet's answer to an Order.
+type Reply struct {
+	Progress
+	// Mirror is nil for a cloudlet that has none.
+	Mirror *Progress `json:"mirror,omitempty"`
+}
+
+// Request asks the hubs to start an operation. Carry takes a real one's open calls along.
+type Request struct {
+	Name  string `json:"name"`
+	Drill bool   `json:"drill,omitempty"`
+	Carry bool   `json:"carry,omitempty"`
+	By    string `json:"by,omitempty"`
+}
+
+// Listed is an operation as the API shows it.
+type Listed struct {
+	Name  string `json:"name"`
+	Drill bool   `json:"drill"`
+	// State is "running", "ended" or "purged".
+	State string `json:"state"`
+	// Started is absent from a cluster's first operation.
+	Started   time.Time `json:"started,omitzero"`
+	StartedBy string    `json:"started_by,omitempty"`
+	Ended     time.Time `json:"ended,omitzero"`
+	Purged    time.Time `json:"purged,omitzero"`
+	PurgedBy  string    `json:"purged_by,omitempty"`
+	// Unreached names the nodes that have yet to follow the running operation, or to delete a purged one.
+	Unreached []string `json:"unreached"`
+}

@@ -1,0 +1,143 @@
+package outage
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
+)
+
+func (r *rig) formSaysDrill(cloudlet int) (says bool) {
+	r.Helper()
+	r.until("the form is served", func() bool {
+		status, form := exchange(http.MethodGet, r.layout.Cloudlets[cloudlet].URL, http.Header{}, nil)
+		says = bytes.Contains(form, []byte("This is an exercise"))
+		return status == http.StatusOK
+	})
+	return says
+}
+
+func (r *rig) refuses(cause string, args ...string) {
+	r.Helper()
+	out, err := exec.Command(program, append(args, "--dir", r.layout.Dir)...).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), cause) {
+		r.Fatalf("crest %v: %v: %s; want a refusal with %q", args, err, out, cause)
+	}
+}
+
+func (r *rig) wantText(path, wanted string) {
+	r.Helper()
+	r.until(path+" has "+wanted, func() bool {
+		_, body := r.request(http.MethodGet, path, "")
+		return bytes.Contains(body, []byte(wanted))
+	})
+}
+
+// awaitFollowing returns once every cloudlet works in the running operation.
+func (r *rig) awaitFollowing() {
+	r.Helper()
+	r.until("every cloudlet follows", func() bool {
+		all := get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations
+		return len(all[len(all)-1].Unreached) == 0
+	})
+}
+
+func TestFromADrillToAStorm(t *testing.T) {
+	for _, hubs := range []int{1, 3} {
+		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
+			r := start(t, plan{hubs: hubs})
+			r.crest("token", "create", "Sector 4")
+			r.crest("operation", "start", "spring", "--drill")
+			r.awaitFollowing()
+			if !r.formSaysDrill(far) {
+				t.Fatal("the drill's form does not say so")
+			}
+			r.tell(near, market, 4)
+			played := r.ranked(market)[0]
+			r.wantCalls(map[string]call.State{r.call(household(0, attic)): call.Open})
+			restore := r.backUp()
+
+			heal := cut(r, far)
+			r.call(household(1, attic))
+			r.tell(far, market, 3)
+			revive := func() {}
+			if hubs > 1 {
+				r.kill(r.nodes.Hubs[2])
+				revive = r.nodes.Hubs[2].Revive
+			}
+			r.crest("operation", "start", "storm", "--wait", "0s")
+			real := r.call(household(2, attic))
+			r.tell(far, depot, 5)
+			revive()
+			heal()
+			wantStorm := func(calls ...string) {
+				t.Helper()
+				r.awaitFollowing()
+				states := map[string]call.State{}
+				for _, id := range calls {
+					states[id] = call.Open
+				}
+				r.wantCalls(states)
+				r.ranked(depot)
+				if p := r.settled(); p.at(depot).Reporters != 5 || p.at(depot).ID == played || p.at(market).ID != "" {
+					t.Fatalf("the storm's ranking is %+v", p.Events)
+				}
+				r.wantText("/v1/status", `"drill":false,"operation":"storm"`)
+				r.wantText("/v1/status", `"backlog":{"epochs":0,"cloudlets":[]}`)
+				r.wantText("/v1/rankings/latest.cap", "<status>Actual</status>")
+				r.wantText("/v1/tokens", "Sector 4")
+				if r.formSaysDrill(far) {
+					t.Fatal("the storm's form says that it is an exercise")
+				}
+			}
+			wantStorm(real)
+			again := r.call(household(0, attic)) // The actor's phone uses the same id.
+			r.hub = hubs - 1
+			wantStorm(real, again)
+			r.wantText("/v1/operations/spring/rankings/latest.cap", "<status>Exercise</status>")
+			r.wantText("/v1/operations/spring/calls", "trapped in the attic")
+
+			restore()
+			wantStorm(real, again)
+			r.wantText("/v1/operations/spring/rankings/latest", played)
+		})
+	}
+}
+
+func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
+	r := start(t, plan{})
+	r.tell(near, market, 4)
+	r.ranked(market)
+	closed, open := r.call(household(0, attic)), r.call(household(1, attic))
+	r.wantCalls(map[string]call.State{closed: call.Open, open: call.Open})
+	r.decide(closed, call.Closed)
+	r.request(http.MethodPost, "/v1/calls/"+open, `{"state": "acknowledged", "owner": "Boat 7", "by": "Sector 4"}`)
+	r.settled()
+	heal := cut(r, far)
+	unsent := r.call(household(2, attic))
+	r.tell(far, depot, 5)
+	r.without(far)
+
+	r.refuses("--carry", "operation", "start", "second")
+	r.refuses("close them", "operation", "start", "second", "--drill")
+	r.refuses("choose a new name", "operation", "start", "Unnamed", "--carry")
+	r.crest("operation", "start", "second", "--carry", "--wait", "0s")
+	r.wantCalls(map[string]call.State{open: call.Acknowledged})
+	r.wantText("/v1/calls/"+open, "Boat 7")
+	r.decide(open, call.Closed)
+	r.without(far)
+	r.refuses("may have pleas that wait at p2", "operation", "start", "third", "--drill")
+
+	heal()
+	r.wantCalls(map[string]call.State{open: call.Closed, unsent: call.Open})
+	r.ranked(depot)
+	if p := r.settled(); p.at(market).ID != "" {
+		t.Fatalf("the second operation's ranking is %+v", p.Events)
+	}
+	r.wantText("/v1/operations/unnamed/calls?state=closed", closed)
+}
