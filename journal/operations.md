@@ -44,8 +44,26 @@ The same memo, and the witness, keep a restore from bringing a drill back.
 
 The ledger also drops any call or decision that is surely from an ended drill. That covers the ways that pass the gate: an earlier release, a cloudlet that holds reports for its mirror, a bundle, a hub that was cut off.
 
+## Purging
+
+| Where | How | Why not otherwise |
+|---|---|---|
+| A cloudlet's log | It is copied with voids in the place of the purged reports. Each void keeps its record's hash, so the hubs' marks and the mirror still fit. | A repair's copy holds up every report until it is done, which is minutes for a month's log on a card. This one copies beside the writer, which adds only the tail. |
+| A mirror | It gets the list of operations with the log's state, and erases itself. The cloudlet reads its state back. | No new request, so the protocol stays. |
+| The ledger | Each of the operation's volumes is listed as one empty file. | The facts keep their numbers. |
+| Raft's log | A snapshot, and a restart that copies the later entries to a new file. | Deleted entries stay in bbolt's free pages, and the library gives no way to swap its file. |
+
+`lab/remains` looks for texts and photos in every file, and inside every zstd frame at any offset. A plain search finds nothing in a hub's files even before a purge, and would have passed anything.
+
+## In the simulator
+
+The torture's judge follows one history, by some 20 kinds of promise. Teaching each of them about operations would have touched all of it. `whole --operations` has clients and a judge of its own, on the same rig and faults.
+
 ## What failed
 
 - `Load` first returned an error for a copy of a later operation. Raft panics if a backup's snapshot fails, and `crest restore` tries the backup in a scratch ledger. It now succeeds, and the ledger fails afterwards.
 - The first step after such a restore announced how far the kept history reached, which was the drill's. `crest verify` caught it.
+- The ledger expected an operation's first announcement to be number 1, and the step went on counting. The ranking fell back to known events. Tests on real processes had passed, since their drills announced nothing. The simulator's first seed found it.
+- A drill's export, loaded in the storm, got 503 for ever: its copies were saved, hidden, and then not found. Refusing those lines would have stopped a whole bundle at its first, with real pleas behind it. They now count as saved before.
+- A correction that named a drill's report by its `seq` was refused as another sender's. That is just what an actor in real danger would send. It is now saved as a report of its own.
 - The first plan had a margin of a second before the switch, for clocks. It would have made real any plea that an actor sent just before. The command now lasts two seconds instead, so all that is sent after it returns is on the new side.

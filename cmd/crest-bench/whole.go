@@ -48,6 +48,7 @@ func init() {
 	scenario.IntVar(&w.choices.Stretch, "stretch", 1, "make faults, rulings and reading so many times rarer, for a run of days")
 	scenario.StringSliceVar(&w.choices.Faults, "faults", nil, "the kinds of faults to draw from (default: all)")
 	scenario.StringSliceVar(&w.choices.With, "with", nil, "some of "+strings.Join(whole.Features, ",")+", as in torture (default: by the seed; none with --faults)")
+	scenario.BoolVar(&w.choices.Season, "operations", false, "go through drills and storms to a purge, with simpler clients")
 	cmd := &cobra.Command{
 		Use:   "whole",
 		Short: "Torture the whole system in virtual time, so that a seed replays it",

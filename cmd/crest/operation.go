@@ -36,7 +36,7 @@ func operationCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	hub.addTo(cmd)
-	cmd.AddCommand(operationStartCommand(&hub), operationListCommand(&hub))
+	cmd.AddCommand(operationStartCommand(&hub), operationListCommand(&hub), operationExportCommand(&hub), operationPurgeCommand(&hub))
 	return cmd
 }
 
@@ -59,7 +59,7 @@ func operationStartCommand(hub *hubFlags) *cobra.Command {
 				return err
 			}
 			sleep.For(cmd.Context(), clockSlack)
-			o, err := awaitNodes(cmd.Context(), hub, asked.Name, wait)
+			o, err := awaitNodes(cmd.Context(), hub, asked.Name, "running", wait)
 			if err != nil {
 				return err
 			}
@@ -96,12 +96,12 @@ func persist[T any](ctx context.Context, hub *hubFlags, request func(*client.Cli
 	}
 }
 
-// awaitNodes returns an operation once it has reached every node, or no further one for a while.
-func awaitNodes(ctx context.Context, hub *hubFlags, name string, wait time.Duration) (last operation.Listed, _ error) {
+// awaitNodes returns an operation once its state has reached every node, or no further one for a while.
+func awaitNodes(ctx context.Context, hub *hubFlags, name, state string, wait time.Duration) (last operation.Listed, _ error) {
 	for moved := time.Now(); ; sleep.For(ctx, 250*time.Millisecond) {
 		o, err := persist(ctx, hub, func(c *client.Client) (operation.Listed, error) {
 			all, err := c.Operations(ctx)
-			if i := slices.IndexFunc(all, func(o operation.Listed) bool { return strings.EqualFold(o.Name, name) }); i >= 0 {
+			if i := slices.IndexFunc(all, func(o operation.Listed) bool { return strings.EqualFold(o.Name, name) && o.State == state }); i >= 0 {
 				return all[i], nil
 			}
 			return operation.Listed{}, cmp.Or[error](err, &client.Error{Status: http.StatusServiceUnavailable, Message: "the hubs that answer have yet to hear of it; see `crest operation list` in a moment"})

@@ -34,6 +34,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/geo"
+	"crest/internal/model/homeward"
 	"crest/internal/model/rules"
 	"crest/internal/photo/hidden"
 	"crest/internal/rounds"
@@ -114,6 +115,8 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	if health.outbox, err = outbox.Open(cfg.Dir); err != nil {
 		return err
 	}
+	operations, _ := log.Operations()
+	health.outbox.Wants = homeward.Outlasting(operations, first.Settings)
 	site := &Site{Config: cfg, Log: log, Outbox: health.outbox, health: health, frame: frame}
 	desk := newDesk(site)
 
@@ -145,6 +148,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { desk.Run(ctx); return nil })
 	group.Go(func() error { site.seekStandIn(ctx); return nil })
 	group.Go(func() error { lendForFloods(ctx, log); return nil })
+	group.Go(func() error { log.KeepErasing(ctx, carrier.WithPreviews{Store: log}.Drop); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
 	group.Go(func() error { return health.stopAtNextOperation(ctx) })

@@ -29,9 +29,7 @@ func enterOperation(log *store.Store, settings rules.Settings) (operation.Operat
 	running := list.Running()
 	return running, operation.Enter(log.Dir(), running.ID, func(operation.ID) error {
 		slog.Info("the cloudlet follows a new operation", "name", running.Title(), "drill", running.Drill)
-		firstEpoch := settings.EpochOf(running.ID.Time())
-		outlasts := func(it homeward.Item) bool { return it.Outlasts(list, firstEpoch) }
-		return errors.Join(outbox.KeepOnly(log.Dir(), outlasts), removeAll(log.Dir(), ofOneOperation))
+		return errors.Join(outbox.KeepOnly(log.Dir(), homeward.Outlasting(list, settings)), removeAll(log.Dir(), ofOneOperation))
 	})
 }
 
@@ -62,7 +60,11 @@ func (h *health) followOperations(ctx context.Context, order operation.Order) (o
 		<-ctx.Done()
 		return operation.Reply{}, errNextOperation
 	}
-	return operation.Reply{Progress: operation.Progress{Running: h.operation.ID}}, nil
+	reply := operation.Reply{Progress: h.log.Progress()}
+	if h.keeper != nil && len(order.List.Purged()) > 0 {
+		reply.Mirror = new(h.keeper.Progress())
+	}
+	return reply, nil
 }
 
 // stopAtNextOperation also serves a log that has learnt of one from its mirror.

@@ -150,8 +150,8 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	}
 
 	h.startClock(roster)
-	h.operations = &operations.Service{Hub: cfg.ID, Dir: cfg.Dir, Ledger: h.ledger, Calls: h.calls, Now: h.clock.Now}
 	h.asker, h.members = ranker.NewAsker(h.ledger), membership.NewService(roster, h.ledger, h.clock, &h.router)
+	h.operations = &operations.Service{Config: cfg, Members: h.members, Recovery: h.recovery, Ledger: h.ledger, Calls: h.calls, Now: h.clock.Now}
 	h.minority = &desk.Minority{Config: cfg, Ledger: h.ledger, Calls: h.calls, Outbox: box, Clock: h.clock, Members: h.members, Withheld: h.recovery.Withheld}
 	h.recovery.Clock, h.recovery.Members, h.recovery.Calls, h.recovery.Outbox, h.recovery.TakeLapsed = h.clock, h.members, h.calls, box, h.minority.TakeLapsed
 	slog.Info("hub started", "id", cfg.ID, "cluster", roster.Cluster, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)

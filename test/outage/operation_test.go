@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"crest/internal/lab/remains"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
 )
@@ -97,13 +100,17 @@ func TestFromADrillToAStorm(t *testing.T) {
 			}
 			wantStorm(real)
 			again := r.call(household(0, attic)) // The actor's phone uses the same id.
-			r.hub = hubs - 1
 			wantStorm(real, again)
+			correction := household(1, attic+", this is real")
+			correction.Corrects = 2 // That actor's call in the drill.
+			corrected := r.call(correction)
+			r.hub = hubs - 1
+			wantStorm(real, again, corrected)
 			r.wantText("/v1/operations/spring/rankings/latest.cap", "<status>Exercise</status>")
 			r.wantText("/v1/operations/spring/calls", "trapped in the attic")
 
 			restore()
-			wantStorm(real, again)
+			wantStorm(real, again, corrected)
 			r.wantText("/v1/operations/spring/rankings/latest", played)
 		})
 	}
@@ -140,4 +147,77 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 		t.Fatalf("the second operation's ranking is %+v", p.Events)
 	}
 	r.wantText("/v1/operations/unnamed/calls?state=closed", closed)
+}
+
+func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {
+	const secret, phone = "Zebulon Quagmire", "+1 504 555 0199"
+	for _, hubs := range []int{1, 3} {
+		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
+			r := start(t, plan{hubs: hubs})
+			r.crest("operation", "start", "Spring drill", "--drill")
+			r.show(near, market, 4)
+			r.ranked(market)
+			plea := household(0, attic+", my name is "+secret)
+			plea.Contact = phone
+			played := r.call(plea)
+			r.wantCalls(map[string]call.State{played: call.Open})
+			r.request(http.MethodPost, "/v1/calls/"+played, `{"note": "boat sent", "owner": "Boat 7", "by": "Sector 4"}`)
+			r.refuses("has ended can be purged", "operation", "purge", "Spring drill")
+			r.crest("operation", "start", "storm")
+			real := r.call(household(1, attic))
+			r.wantCalls(map[string]call.State{real: call.Open})
+			restore := r.backUp()
+
+			whole, redacted := filepath.Join(t.TempDir(), "whole"), filepath.Join(t.TempDir(), "redacted")
+			r.crest("operation", "export", "spring drill", whole)
+			r.crest("operation", "export", "spring drill", redacted, "--redacted")
+			r.refuses("there already", "operation", "export", "spring drill", whole)
+			holds := func(dir string, sought ...string) (found map[string]string) {
+				r.until("no file goes while the folder is searched", func() bool {
+					var err error
+					found, err = remains.Find(dir, sought...)
+					return err == nil
+				})
+				return found
+			}
+			for file, text := range map[string]string{"rankings.jsonl": `{"exercise":true,`, "calls.jsonl": "boat sent", "calls.csv": phone[3:], "incidents.jsonl": "Market"} {
+				if len(holds(filepath.Join(whole, file), text)) == 0 {
+					t.Errorf("the export's %s lacks %q", file, text)
+				}
+			}
+			if found := holds(redacted, secret, phone[3:]); len(found) > 0 || len(holds(redacted, played)) == 0 {
+				t.Errorf("the redacted export lacks the call, or has %v", found)
+			}
+
+			nodes := slices.Concat(r.layout.Hubs, r.layout.Cloudlets[:far+1])
+			for _, node := range nodes {
+				if len(holds(node.Dir, secret, "Harbor Market")) == 0 {
+					t.Fatalf("the search finds nothing at %s before the purge", node.ID)
+				}
+			}
+			wantPurged := func() {
+				t.Helper()
+				r.until("the purge has reached every node", func() bool {
+					return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 0
+				})
+				r.until("no file holds anything of the drill", func() bool {
+					return len(holds(filepath.Join(r.layout.Dir, "state"), secret, phone[3:], "Harbor Market", "boat sent", "\xff\xd8\xff\xdb")) == 0
+				})
+				r.wantText("/v1/operations/Spring%20drill/calls", "has been purged")
+				r.wantCalls(map[string]call.State{real: call.Open})
+				r.settled()
+			}
+			heal := cut(r, far)
+			said, err := exec.Command(program, "operation", "purge", "Spring drill", "--wait", "0s", "--dir", r.layout.Dir).CombinedOutput()
+			if err != nil || !strings.Contains(string(said), "cloudlet p2") {
+				t.Fatalf("the purge says %s, %v", said, err)
+			}
+			heal()
+			wantPurged()
+			restore()
+			wantPurged()
+			r.backUp()()
+			wantPurged()
+		})
+	}
 }

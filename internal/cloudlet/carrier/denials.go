@@ -3,6 +3,7 @@ package carrier
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -59,7 +60,7 @@ func (d *denials) follow(ctx context.Context, seqs []uint64) error {
 	from := d.log.Head()
 	for _, seq := range seqs {
 		saved, err := d.log.Get(seq)
-		if err != nil {
+		if err != nil && !errors.Is(err, store.ErrNotFound) { // A drill may just have ended.
 			return err
 		}
 		if r := &saved.Report; r.Precedes != 0 && r.Reporter != "" && !r.CountedElsewhere {

@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,6 +27,14 @@ func (l WithPreviews) Photo(seq uint64, n int) ([]byte, error) {
 
 func (l WithPreviews) path(of store.Digest) string {
 	return filepath.Join(l.Dir(), "carried-previews", fmt.Sprintf("%x.jpg", of[:]))
+}
+
+// Drop deletes the previews of some photos.
+func (l WithPreviews) Drop(photos []store.Digest) (err error) {
+	for _, digest := range photos {
+		err = errors.Join(err, os.RemoveAll(l.path(digest)))
+	}
+	return err
 }
 
 // keep makes a line's previews durable.

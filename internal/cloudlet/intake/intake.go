@@ -173,7 +173,7 @@ func (h *handler) accept(from newcomer.Sender, r *report.Report) error {
 
 // checkCorrection refuses one that names another sender's report by its seq. An id or an origin
 // can name only the sender's own, and the store looks it up. So it does with a seq
-// that it cannot confirm while it holds reports.
+// that it cannot confirm while it holds reports, or whose operation has ended.
 func (h *handler) checkCorrection(r *report.Report) error {
 	if r.Corrects == 0 || r.CorrectsID != "" || !r.CorrectsOrigin.IsZero() {
 		return nil
@@ -188,7 +188,7 @@ func (h *handler) checkCorrection(r *report.Report) error {
 	case own:
 		r.CorrectsID, r.CorrectsOrigin = earlier.Report.ID, earlier.Report.Origin.ID
 		return nil
-	case mode == store.Holding:
+	case mode == store.Holding, h.Store.IsOfAnEndedOperation(r.Corrects):
 		return nil
 	case err != nil && !errors.Is(err, store.ErrNotFound):
 		return err

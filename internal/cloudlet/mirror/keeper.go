@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
+	"crest/internal/model/operation"
 )
 
 const (
@@ -36,6 +38,7 @@ type Keeper struct {
 	tls      *tls.Config
 	instance uint64
 	behind   atomic.Bool
+	progress atomic.Pointer[operation.Progress]
 
 	// started is when this process began to keep the log.
 	started time.Time
@@ -181,7 +184,7 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 				moved = now
 			}
 			if err == nil {
-				err = s.pushRules(k.log)
+				err = cmp.Or(s.pushRules(k.log), k.askProgress(s))
 			}
 		case <-moved:
 			var more bool

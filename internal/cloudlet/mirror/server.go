@@ -61,6 +61,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer tasks.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	tasks.Go(func() { s.log.Mend(ctx) })
+	tasks.Go(func() { s.keepErasing(ctx) })
 	tasks.Go(func() { s.log.Scrub(ctx) })
 	tasks.Go(func() { s.watch.run(ctx) })
 	for ctx.Err() == nil {

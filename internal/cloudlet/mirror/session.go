@@ -13,6 +13,7 @@ import (
 	"crest/internal/base/dial"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/operation"
 )
 
 // dialPatience is ample for the site's own network.
@@ -29,6 +30,8 @@ type session struct {
 	asked time.Time
 	// rulesOf is when the rules that the mirror is known to have were written.
 	rulesOf time.Time
+	// hasErased is what the mirror has said in this session.
+	hasErased operation.Progress
 }
 
 // connect returns a session that ends with ctx, and the mirror's greeting.

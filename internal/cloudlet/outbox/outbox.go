@@ -29,6 +29,9 @@ type record struct {
 
 // Box is safe for concurrent use.
 type Box struct {
+	// Wants, if it is set before any Put, leaves out the items that a mirror or a bundle brings from an ended operation.
+	Wants func(homeward.Item) bool
+
 	mu      sync.Mutex
 	files   *files
 	known   map[uint64]bool
@@ -152,7 +155,7 @@ func (b *Box) put(items []homeward.Item) error {
 	defer b.mu.Unlock()
 	var records []record
 	for _, it := range items {
-		if !b.known[it.Key()] {
+		if !b.known[it.Key()] && (b.Wants == nil || b.Wants(it)) {
 			records = append(records, record{Put: &it})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
 	"crest/internal/model/fork"
+	"crest/internal/model/operation"
 )
 
 // formatVersion covers the entries below and the folder's layout. migrate.go deals with the earlier ones.
@@ -101,6 +102,8 @@ type state struct {
 	// Sites go with the log, to its twin and back.
 	Sites sites `json:"sites,omitzero"`
 	division
+	// Erased are the purged operations of which this disk has nothing. It is not taken from a twin.
+	Erased []operation.ID `json:"erased,omitempty"`
 	// Astray is about reports that were confirmed on another folder.
 	Astray astray `json:"astray,omitzero"`
 	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.

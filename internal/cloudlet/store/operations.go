@@ -130,6 +130,9 @@ func (s *Store) scope() scope {
 	return d.scopeOf(d.Operations.Running().ID)
 }
 
+// IsOfAnEndedOperation reports whether the report with a seq belongs only to those.
+func (s *Store) IsOfAnEndedOperation(seq uint64) bool { return !s.scope().has(seq) }
+
 // findShown is disk.find within the running operation, where a sender may use an id again.
 func (s *Store) findShown(key retryKey) (uint64, error) {
 	seq, err := s.disk.find(key)

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -141,6 +145,48 @@ func newPlainDivision(t *rapid.T) *plainDivision {
 
 func TestEachReportBelongsToTheOperationsThatAPlainModelGives(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { newPlainDivision(t).play(map[string]func(*rapid.T){}) })
+}
+
+// purge has an ended operation deleted, and checks that the files hold just what some other operation has.
+func (m *plainDivision) purge(t *rapid.T) {
+	if len(m.order.List) < 2 {
+		return
+	}
+	o := rapid.SampledFrom(m.order.List[:len(m.order.List)-1]).Draw(t, "purged")
+	o.Purged.At = 1
+	m.order.List = m.order.List.Join(operation.List{o})
+	m.link(t)
+	hash, err := m.store.Hash(m.store.Head())
+	must(m, errors.Join(err, m.store.erase(context.Background(), func([]Digest) error { return nil })))
+	if after, err := m.store.Hash(m.store.Head()); err != nil || after != hash || !m.store.Progress().Covers(m.order.List) {
+		m.Fatalf("the purge has left the hash %x for %x, at %+v: %v", after, hash, m.store.Progress(), err)
+	}
+	var log, photos []byte
+	must(m, filepath.WalkDir(m.dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || entry.Name() == ballastFile {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if filepath.Base(filepath.Dir(path)) == photoDir {
+			photos = append(photos, data...)
+		} else {
+			log = append(log, bytes.ReplaceAll(data, make([]byte, 1024), nil)...)
+		}
+		return err
+	}))
+	for i, text := range m.texts {
+		stays := slices.ContainsFunc(m.in[i], func(id operation.ID) bool { return !slices.Contains(m.order.List.Purged(), id) })
+		if inLog, hasPhoto := bytes.Contains(log, []byte(text)), bytes.Contains(photos, []byte(text)); inLog != stays || hasPhoto != stays {
+			m.Fatalf("%q should stay: %v. Its text does: %v, and its photo: %v", text, stays, inLog, hasPhoto)
+		}
+	}
+}
+
+func TestAPurgeDeletesJustWhatNoOtherOperationHas(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newPlainDivision(t)
+		m.play(map[string]func(*rapid.T){"purge": m.purge})
+	})
 }
 
 func TestACopyOfADrillsReportStaysInTheDrill(t *testing.T) {

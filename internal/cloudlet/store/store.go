@@ -127,7 +127,7 @@ type Store struct {
 // snapshot is the state as readers may know it. It is never modified.
 type snapshot struct {
 	state
-	// reanchored is closed when the anchor changes, redivided when the operations do, and replaced at any change.
+	// reanchored is closed when the anchor changes, redivided when the operations or their erasure do, and replaced at any change.
 	reanchored, redivided, replaced chan struct{}
 }
 
@@ -288,7 +288,7 @@ func (s *Store) publish(next state) {
 	} else {
 		defer close(prev.reanchored)
 	}
-	if prev.Operations.Covers(next.Operations) {
+	if prev.Operations.Covers(next.Operations) && len(prev.Erased) == len(next.Erased) {
 		now.redivided = prev.redivided
 	} else {
 		defer close(prev.redivided)

@@ -182,6 +182,9 @@ func (s *Store) commit(next state, entries ...entry) error {
 }
 
 func (s *Store) makeDurable(next *state, entries []entry) error {
+	if next.hasPurged(entries) {
+		next.Erased = nil
+	}
 	if s.role != copied {
 		next.Commit++
 		next.Producer, next.Counter = s.Producer(), max(next.Counter, s.counter)

@@ -78,6 +78,9 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			writeError(w, errBadToken)
 			return
 		}
+		if r.Header.Get("Crest-Role") == access.Viewer.String() { // A redacted export needs no token of its own.
+			holder.Role = min(holder.Role, access.Viewer)
+		}
 		r = r.WithContext(context.WithValue(access.WithWarrant(r.Context(), bearerOf(r)), holderKey{}, holder))
 		r.Body = checkedBody{r.Body, func() error { return s.checkToken(r) }}
 		next.ServeHTTP(w, r)

@@ -154,7 +154,7 @@ func exchanges() []exchange {
 		{200, "GET /v1/districts/east/rankings/latest", ""}, {404, "GET /v1/districts/west/rankings/latest", ""},
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
-		{200, "GET /v1/operations", ""}, {200, "POST /v1/operations", `{"name": "storm"}`},
+		{200, "GET /v1/operations", ""}, {200, "POST /v1/operations", `{"name": "storm"}`}, {200, "POST /v1/operations/unnamed/purge", `{}`},
 		{200, "GET /v1/hubs", ""}, {200, "POST /v1/hubs", `{"remove": "h1"}`}, {400, "POST /v1/hubs", `{}`},
 		{200, "POST /v1/bundles/reports", ""}, {200, "POST /v1/bundles/news", `{"node": "p0"}`},
 		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},

@@ -13,10 +13,11 @@ import (
 	"crest/internal/model/operation"
 )
 
-// Operations starts and lists them, and reads the ended ones.
+// Operations starts, lists and purges them, and reads the ended ones.
 type Operations interface {
 	List() []operation.Listed
 	Start(context.Context, *ledger.Ledger, operation.Request) (operation.Operation, error)
+	Purge(as *ledger.Ledger, o operation.Operation, by string) error
 	Read(id operation.ID, like Options, w http.ResponseWriter, r *http.Request) error
 }
 
@@ -24,6 +25,7 @@ func (s *server) operationRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/operations", access.Viewer, s.withOperations(s.getOperations)},
 		{http.MethodPost, "/v1/operations", access.Admin, s.withOperations(s.abreast(s.startOperation))},
+		{http.MethodPost, "/v1/operations/{name}/purge", access.Admin, s.withOperations(s.abreast(s.purgeOperation))},
 	}
 }
 
@@ -51,6 +53,29 @@ func (s *server) startOperation(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, operation.Listed{Name: o.Name, Drill: o.Drill, State: "running", Started: o.ID.Time(), StartedBy: o.By, Unreached: []string{}})
+}
+
+func (s *server) purgeOperation(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		By string `json:"by"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	o, found := s.Ledger.Operations().Named(r.PathValue("name"))
+	if !found {
+		return noSuchOperation(r.PathValue("name"))
+	}
+	act := s.act(r, asked.By, "")
+	if err := s.Operations.Purge(s.ledgerFor(r), o, act.By); err != nil {
+		return err
+	}
+	all := s.Operations.List()
+	return writeJSON(w, http.StatusOK, all[max(slices.IndexFunc(all, func(listed operation.Listed) bool { return listed.Name == o.Title() }), 0)])
+}
+
+func noSuchOperation(name string) error {
+	return fail(http.StatusNotFound, "there is no operation named %q; `crest operation list` shows them", name)
 }
 
 // readableAfterItsEnd has the first part of each path that an ended operation serves. The rest need the fleet, or are about the cluster.
@@ -85,7 +110,7 @@ func (s *server) readOperation(name string, running http.Handler, w http.Respons
 	needsTheFleet := len(parts) > 2 && (parts[2] == "stream" || len(parts) > 3 && slices.Contains([]string{"reports", "photos", "full"}, parts[3]))
 	switch {
 	case !found:
-		return fail(http.StatusNotFound, "there is no operation named %q; /v1/operations lists them", name)
+		return noSuchOperation(name)
 	case o.ID == s.Ledger.Operation().ID:
 		running.ServeHTTP(w, r)
 		return nil

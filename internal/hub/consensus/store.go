@@ -77,7 +77,12 @@ func (s *store) open(logger hclog.Logger) error {
 	if err != nil {
 		return s.unreadable(err)
 	}
-	if err := boltfile.Guard(func() error { return s.prepare(dir, logger) }); err != nil {
+	if err := boltfile.Guard(func() error {
+		if err := s.prepare(dir, logger); err != nil {
+			return err
+		}
+		return s.forget(path)
+	}); err != nil {
 		return errors.Join(fmt.Errorf("opening the hubs' log in %s: %w", dir, err), s.Close())
 	}
 	return nil

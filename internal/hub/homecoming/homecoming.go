@@ -85,6 +85,7 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 		switch {
 		case err != nil:
 			err = &ledger.Refusal{Reason: err.Error()}
+		case !homeward.Outlasting(h.Ledger.Operations(), h.Ledger.FirstRules().Settings)(it):
 		case it.Decision != nil:
 			err = h.Calls.Adopt(ctx, []call.Decision{*it.Decision})
 		case it.Event != nil:

@@ -25,7 +25,9 @@ func (m *memory) lastKeptChange() uint64 {
 	return m.changes.At(m.changes.Len() - 1).Seq
 }
 
-func (m *memory) lastChange() uint64 { return max(m.lastKeptChange(), m.past.LastChange) }
+func (m *memory) lastChange() uint64 {
+	return max(m.lastKeptChange(), m.past.LastChange, m.operations.used.LastChange)
+}
 
 // Changes returns every announcement whose Seq is above after, in order.
 func (l *Ledger) Changes(after uint64) []ranking.Change {

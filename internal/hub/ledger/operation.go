@@ -64,6 +64,8 @@ type operationMemory struct {
 	// list goes beyond held if a restore has gone back to an ended operation.
 	list operation.List
 	held operation.ID
+	// used is the Used of the fact that began it.
+	used ranking.Incarnation
 	// began has each beganFact, with its number.
 	began []keptFact[*beganFact]
 	// progress is replaced, never changed.
@@ -237,7 +239,7 @@ func (f fact) outlastsItsOperation() bool {
 // absorbBeginning follows the facts that have outlasted the operation before.
 func (m *memory) absorbBeginning(f *beganFact) {
 	o := &m.operations
-	o.list, o.held = o.list.Join(f.Operations), f.Operations.Running().ID
+	o.list, o.held, o.used = o.list.Join(f.Operations), f.Operations.Running().ID, f.Used
 	o.began = append(slices.Clip(o.began), keptFact[*beganFact]{m.facts, f})
 	last := m.newest()
 	r := *last.rules

@@ -12,6 +12,7 @@ import (
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -101,6 +102,18 @@ func TestANewOperationIsCleanAndTheLastStaysReadable(t *testing.T) {
 		t.Fatalf("the storm has a ranking of the drill: %v", err)
 	}
 	wantDrillReadable(t, l)
+}
+
+func TestAnnouncementsGoOnCountingInANewOperation(t *testing.T) {
+	dir := t.TempDir()
+	announce := func(l *ledger.Ledger, epoch int64, seq uint64) {
+		e := lt.Next(l, epoch)
+		e.Ranking.Changes, e.State.LastChange = []ranking.Change{{Seq: seq, Type: ranking.Rules}}, seq
+		lt.Commit(t, l, e)
+	}
+	l := playedDrill(t, dir)
+	announce(l, lt.Epoch+drillEpochs, 1)
+	announce(beginStorm(t, l, dir), lt.Epoch+drillEpochs+1, 2)
 }
 
 func TestAHubThatMissedTheSwitchFollowsBySnapshot(t *testing.T) {

@@ -39,6 +39,12 @@ func (r *reading) close() {
 	r.closed = true
 }
 
+func (r *reading) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drop()
+}
+
 func (r *reading) drop() {
 	if r.handler != nil {
 		r.release()
@@ -73,7 +79,7 @@ func (s *Service) open(id operation.ID, like api.Options) (err error) {
 		return nil
 	}
 	r.drop()
-	dir := filepath.Join(folderOf(s.Dir, id), openDir)
+	dir := filepath.Join(folderOf(s.Config.Dir, id), openDir)
 	undo := []func() error{func() error { return os.RemoveAll(dir) }}
 	r.release = func() {
 		for _, step := range slices.Backward(undo) {
@@ -98,7 +104,7 @@ func (s *Service) open(id operation.ID, like api.Options) (err error) {
 	followed := make(chan error, 1)
 	go func() { followed <- register.Follow(ctx) }()
 	undo = append(undo, func() error { stop(); return errors.Join(<-followed, register.Close()) })
-	photos, err := gallery.Open(filepath.Join(folderOf(s.Dir, id), diskspace.GalleryDir), nil, book)
+	photos, err := gallery.Open(filepath.Join(folderOf(s.Config.Dir, id), diskspace.GalleryDir), nil, book)
 	if err != nil {
 		return err
 	}

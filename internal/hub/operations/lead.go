@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -16,7 +17,7 @@ import (
 	"crest/internal/model/operation"
 )
 
-// firstPause follows a cloudlet's first answer that leaves something undone. The pauses double, up to an epoch.
+// firstPause follows a cloudlet's first answer that leaves something undone. The pauses grow, up to an epoch.
 // Answers are committed together, at most once in noteGap.
 const firstPause, noteGap = 250 * time.Millisecond, 200 * time.Millisecond
 
@@ -37,8 +38,10 @@ type visit struct {
 	conn  *link.Conn
 	asker *dispatch.Asker
 	// start begins the hub's work on the link, but for the rounds.
-	start  func()
-	asking sync.Mutex
+	start func()
+	// follows is set once the cloudlet is known to work in the running operation.
+	follows atomic.Bool
+	asking  sync.Mutex
 }
 
 // NewLead first begins the running operation again, if a restore has gone back to an ended one. The hub must then start again.
@@ -74,6 +77,7 @@ func (l *Lead) Admit(conn *link.Conn, hasMemo bool, follows func()) (now bool) {
 	}
 	if hasMemo {
 		v.start()
+		v.follows.Store(true)
 		follows = nil
 	}
 	if !hasMemo || !l.isDone(conn.Peer()) {
@@ -85,8 +89,8 @@ func (l *Lead) Admit(conn *link.Conn, hasMemo bool, follows func()) (now bool) {
 // isDone reports whether the ledger has it that a cloudlet and its mirror have done all that the operations ask.
 func (l *Lead) isDone(cloudlet string) bool {
 	list, progress := l.ledger.Operations(), l.ledger.Progress()
-	mirror, hasMirror := progress[mirrorNode(cloudlet)]
-	return progress[cloudletNode(cloudlet)].Covers(list) && (!hasMirror || mirror.Covers(list))
+	mirrorMatters := len(list.Purged()) > 0 && l.ledger.Marks()[cloudlet].Mirrored
+	return progress[cloudletNode(cloudlet)].Covers(list) && (!mirrorMatters || progress[mirrorNode(cloudlet)].Covers(list))
 }
 
 // ask gives a cloudlet its order until it has done all of it, or the link ends. It calls follows, unless that is nil, at the first answer.
@@ -94,7 +98,7 @@ func (l *Lead) ask(v *visit, follows func()) {
 	v.asking.Lock()
 	defer v.asking.Unlock()
 	cloudlet, epoch := v.conn.Peer(), l.ledger.FirstRules().Settings.Epoch()
-	for pause := firstPause; v.conn.Err() == nil; pause = min(2*pause, max(epoch, firstPause)) {
+	for pause := firstPause; v.conn.Err() == nil; pause = min(pause*3/2, max(epoch, firstPause)) {
 		order := l.ledger.OrderFor(cloudlet)
 		reply, err := lifeline.Ask[operation.Reply](l.ctx, v.asker, dispatch.Operations, order)
 		if err != nil && !errors.As(err, new(dispatch.Refusal)) {
@@ -103,10 +107,11 @@ func (l *Lead) ask(v *visit, follows func()) {
 		// One that cannot follow yet, as while it holds reports for its mirror, still has its calls taken. The ledger leaves out a drill's.
 		if v.start(); err == nil {
 			if l.note(cloudlet, reply); follows != nil {
+				v.follows.Store(true)
 				follows()
 				follows = nil
 			}
-			if reply.Covers(order.List) && (reply.Mirror == nil || reply.Mirror.Covers(order.List)) {
+			if list := l.ledger.Operations(); reply.Covers(list) && (reply.Mirror == nil || reply.Mirror.Covers(list)) {
 				return
 			}
 		}
@@ -132,8 +137,32 @@ func (l *Lead) note(cloudlet string, reply operation.Reply) {
 	}
 }
 
-// Run commits the cloudlets' answers, until ctx ends.
+// Run tells the cloudlets of each purge, and commits their answers, until ctx ends.
 func (l *Lead) Run(ctx context.Context) {
+	if l.ledger.Operation().ID == 0 {
+		return
+	}
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { l.commitAnswers(ctx) })
+	for told := 0; ctx.Err() == nil; {
+		changed := l.ledger.Changed()
+		if purged := len(l.ledger.Operations().Purged()); purged > told {
+			told = purged
+			for _, found := range l.links.Range {
+				if v := found.(*visit); v.follows.Load() && !l.isDone(v.conn.Peer()) {
+					go l.ask(v, nil)
+				}
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *Lead) commitAnswers(ctx context.Context) {
 	for sleep.For(ctx, noteGap) {
 		l.mu.Lock()
 		news := maps.Clone(l.unnoted)

@@ -17,6 +17,9 @@ func (s *Service) List() (all []operation.Listed) {
 		} else {
 			shown.State, shown.Unreached = "running", s.yetToFollow(o.ID)
 		}
+		if o.IsPurged() {
+			shown.State, shown.Purged, shown.PurgedBy, shown.Unreached = "purged", operation.ID(o.Purged.At).Time(), o.Purged.By, s.yetToErase(o.ID)
+		}
 		all = append(all, shown)
 	}
 	return all
@@ -33,5 +36,6 @@ func (s *Service) yetToFollow(id operation.ID) []string {
 	return ids
 }
 
+func hubNode(id string) string      { return "hub " + id }
 func cloudletNode(id string) string { return "cloudlet " + id }
 func mirrorNode(id string) string   { return "mirror of " + id }

@@ -1,4 +1,4 @@
-// Package operations lets one cluster go from a drill to a storm. Service starts an operation and opens the ended ones for readers.
+// Package operations lets one cluster go from a drill to a storm. Service starts an operation, and opens or purges the ended ones for readers.
 // Lead has the cloudlets follow. The ledger's part is in its operation.go, and journal/operations.md has the reasons.
 package operations
 
@@ -14,13 +14,18 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/diskspace"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/membership"
+	"crest/internal/hub/recovery"
 	"crest/internal/hub/votestore"
+	"crest/internal/model/config"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
 )
@@ -39,10 +44,8 @@ func folderOf(hubDir string, id operation.ID) string {
 
 // Enter readies a hub's folder for the operation that its ledger holds, before anything else there is opened.
 func Enter(dir string, l *ledger.Ledger) error {
-	running := l.Operation()
-	return operation.Enter(dir, running.ID, func(was operation.ID) error {
-		firstEpoch := l.FirstRules().Settings.EpochOf(running.ID.Time())
-		err := outbox.KeepOnly(dir, func(it homeward.Item) bool { return it.Outlasts(l.Operations(), firstEpoch) })
+	return operation.Enter(dir, l.Operation().ID, func(was operation.ID) error {
+		err := outbox.KeepOnly(dir, homeward.Outlasting(l.Operations(), l.FirstRules().Settings))
 		gallery, kept := filepath.Join(dir, diskspace.GalleryDir), folderOf(dir, was)
 		if durable.MakeDir(kept) == nil && os.Rename(gallery, filepath.Join(kept, diskspace.GalleryDir)) == nil {
 			err = errors.Join(err, durable.Sync(kept))
@@ -56,7 +59,9 @@ func Enter(dir string, l *ledger.Ledger) error {
 
 // Service is any hub's. It is safe for concurrent use.
 type Service struct {
-	Hub, Dir string
+	Config   *config.Hub
+	Members  *membership.Service
+	Recovery *recovery.Service
 	Ledger   *ledger.Ledger
 	Calls    *calls.Register
 	Now      func() time.Time
@@ -72,9 +77,16 @@ func (s *Service) Withheld() error {
 	return nil
 }
 
-// Run returns ledger.ErrNextOperation once the hub must start again in another operation, or nil when ctx ends.
+// Run returns nil when ctx ends. Any error asks for the hub to start again.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.reading.close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.awaitNext(ctx) })
+	group.Go(func() error { return s.keepErasing(ctx) })
+	return group.Wait()
+}
+
+func (s *Service) awaitNext(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 	case <-s.Ledger.Failed():

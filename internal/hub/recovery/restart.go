@@ -41,6 +41,8 @@ func Restarting(dir string, run func() error) error {
 		case errors.Is(err, consensus.ErrContradicted):
 			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
 		case errors.Is(err, ledger.ErrNextOperation):
+		case errors.Is(err, consensus.ErrForgetting):
+			slog.Info(consensus.ErrForgetting.Error())
 		case errors.Is(err, membership.ErrNoLongerAlone):
 			slog.Info(membership.ErrNoLongerAlone.Error())
 		default:

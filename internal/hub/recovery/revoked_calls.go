@@ -15,6 +15,7 @@ import (
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 )
 
@@ -33,11 +34,11 @@ func (s *Service) keepRevokedCalls(ctx context.Context) {
 			settled, incarnation = map[string]bool{}, now
 		}
 		for _, r := range s.Ledger.Revocations() {
-			path := filepath.Join(s.Config.Witness, fmt.Sprintf("calls-%.8x", sha256.Sum256([]byte(r.Cloudlet+" "+r.PublicKey))))
+			path := s.revokedCallsPath(r, s.Ledger.Operation().ID)
 			if settled[path] {
 				continue
 			}
-			if s.Withheld() == nil {
+			if s.Withheld() == nil && !s.Ledger.HoldsEndedOperation() {
 				err := s.settleRevokedCalls(ctx, r.Cloudlet, path)
 				if settled[path] = err == nil; err == nil {
 					continue
@@ -54,6 +55,15 @@ func (s *Service) keepRevokedCalls(ctx context.Context) {
 		case <-retry:
 		}
 	}
+}
+
+// revokedCallsPath differs for each operation, so that no call comes back in a later one.
+func (s *Service) revokedCallsPath(r ledger.Revocation, in operation.ID) string {
+	name := fmt.Sprintf("calls-%.8x", sha256.Sum256([]byte(r.Cloudlet+" "+r.PublicKey)))
+	if in != 0 {
+		name += fmt.Sprint("-", in)
+	}
+	return filepath.Join(s.Config.Witness, name)
 }
 
 // settleRevokedCalls commits those of the file's calls that the ledger lacks. Without a sound file, it writes one.

@@ -81,7 +81,9 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 	return aside, durable.Sync(dir)
 }
 
-func asideName(now time.Time) string { return "replaced-" + now.UTC().Format("20060102T150405.000") }
+const asideLayout = "replaced-20060102T150405.000"
+
+func asideName(now time.Time) string { return now.UTC().Format(asideLayout) }
 
 // giveWay empties the folder of a hub that has parted from the others, but keeps its ledger for regain.
 func giveWay(dir string, now time.Time) (aside string, _ error) {

@@ -146,7 +146,13 @@ func (g *rig) disturb(ctx context.Context, chosen, added []kind, once bool) {
 	defer faults.Wait()
 	faults.Go(func() { sleep.For(ctx, g.For) })
 	faults.Go(func() { g.welcome(ctx) })
-	g.lanes = lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
+	g.deal(ctx, chosen, added, once)
+}
+
+// deal is disturb without the newcomer.
+func (g *rig) deal(ctx context.Context, chosen, added []kind, once bool) {
+	var faults sync.WaitGroup
+	defer faults.Wait()
 	planned := 0
 	launch := func(k kind, b blow, start time.Time) {
 		planned++

@@ -112,23 +112,40 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	if err != nil {
 		return nil, err
 	}
-	stations := newStations(spec, load.Seed)
-	g := &rig{crest: spec.Crest, dir: spec.Dir, longestFault: cmp.Or(spec.LongestFault, math.MaxInt64), only: spec.Only, machines: spec.Machines, stations: stations[:len(stations)-1], newcomer: newcomer{station: stations[len(stations)-1]}}
+	g := newRig(spec, load.Seed)
 	defer g.stop()
+	if err := g.open(ctx, spec, load); err != nil {
+		return nil, err
+	}
+	return g.torture(ctx, spec, kinds)
+}
+
+func newRig(spec Cluster, seed uint64) *rig {
+	stations := newStations(spec, seed)
+	return &rig{crest: spec.Crest, dir: spec.Dir, longestFault: cmp.Or(spec.LongestFault, math.MaxInt64), only: spec.Only, machines: spec.Machines, stations: stations[:len(stations)-1], newcomer: newcomer{station: stations[len(stations)-1]}}
+}
+
+// open starts the cluster, and returns once it has published a ranking.
+func (g *rig) open(ctx context.Context, spec Cluster, load Load) error {
 	c, err := g.start(ctx, spec, load)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	load.firstRanking = 2 * spec.Epoch
 	if g.run, err = newRun(ctx, c, load); err != nil {
-		return nil, err
+		return err
 	}
+	g.lanes = lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
 	for i, s := range g.stations {
 		s.desk = g.desks[i]
 	}
 	for i, p := range g.upkeep.places {
 		g.readers[i].hub.URL = "http://" + p.http
 	}
+	return nil
+}
+
+func (g *rig) torture(ctx context.Context, spec Cluster, kinds []kind) (*history.Record, error) {
 	g.travels = slices.ContainsFunc(kinds, func(k kind) bool { return k.travels })
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
@@ -144,7 +161,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	g.recomputeProvisional(ctx)
 	g.stop()
 	record.Crashes = g.crashes
-	for _, s := range stations {
+	for _, s := range append(slices.Clip(g.stations), g.newcomer.station) {
 		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-startPatience-2*spec.Epoch), spec.Epoch))
 	}
 	record.Traffic = append(record.Traffic, g.terminalTraffic(record.Traffic)...)

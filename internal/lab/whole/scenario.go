@@ -30,6 +30,8 @@ type Scenario struct {
 	Keep string
 	// Bench, if set, is run in place of the torture.
 	Bench *bench.Options
+	// Season has the cluster go through several operations, in place of the torture.
+	Season bool
 }
 
 // Choices are what a user may fix of a scenario. The seed decides those that are zero.
@@ -46,6 +48,8 @@ type Choices struct {
 	With []string
 	// Only is as in torture.Cluster.
 	Only []int
+	// Season is as in Scenario.
+	Season bool
 }
 
 // Features are those of a torture that a scenario may have or lack. With "far", the hubs are as far from one another as from the cloudlets.
@@ -77,6 +81,7 @@ func (c Choices) Draw(seed uint64) Scenario {
 	epoch := cmp.Or(c.Epoch, TrueEpoch)
 	length := time.Duration(cmp.Or(c.Epochs, UsualEpochs)) * epoch
 	s := Scenario{
+		Season: c.Season,
 		Cluster: torture.Cluster{
 			Hubs: cmp.Or(c.Hubs, []int{1, 3, 3}[dice.IntN(3)]), Cloudlets: cmp.Or(c.Cloudlets, 4+dice.IntN(2)), Mirrors: 2,
 			Epoch: epoch, RoundTrip: 600 * time.Millisecond, Window: "4", K: 5 + 5*dice.IntN(3),
@@ -86,6 +91,9 @@ func (c Choices) Draw(seed uint64) Scenario {
 			Seed: seed, For: length, Rate: float64(cmp.Or(c.Reports, UsualReports)) / epoch.Seconds(),
 			Stretch: c.Stretch, Denials: 0.04, Splits: has["splits"], Districts: has["districts"],
 		},
+	}
+	if c.Season {
+		s.Cluster.Apart, s.Cluster.Shared, s.Cluster.Detours = false, false, false
 	}
 	if has["far"] && s.Cluster.Hubs > 1 {
 		s.Cluster.HubRoundTrip = s.Cluster.RoundTrip

@@ -3,6 +3,7 @@ package homeward
 import (
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
+	"crest/internal/model/rules"
 )
 
 // IsOfAnEndedDrill reports whether a decision was made in a drill that is over, or on one of its calls.
@@ -21,4 +22,9 @@ func (it Item) Outlasts(operations operation.List, firstEpoch int64) bool {
 		return it.Event.Epoch >= firstEpoch
 	}
 	return true
+}
+
+// Outlasting is Outlasts for a cluster's settings.
+func Outlasting(operations operation.List, s rules.Settings) func(Item) bool {
+	return func(it Item) bool { return it.Outlasts(operations, s.EpochOf(operations.Running().ID.Time())) }
 }

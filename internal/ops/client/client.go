@@ -110,6 +110,8 @@ type request struct {
 	method, path string
 	body         []byte
 	key          string
+	// asViewer asks for no more than a viewer sees.
+	asViewer bool
 }
 
 // open returns the body of a successful reply, for the caller to close.
@@ -128,6 +130,9 @@ func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
 		return nil, fmt.Errorf("%w; a hub's address looks like https://hub0.example.org:8443", err)
 	}
 	req.Header.Set("Authorization", authority.Bearer(c.token))
+	if r.asViewer {
+		req.Header.Set("Crest-Role", "viewer")
+	}
 	if r.key != "" {
 		req.Header.Set("Idempotency-Key", r.key)
 	}

@@ -26,7 +26,7 @@ func (c *Client) Rule(ctx context.Context, r rules.Ruling) (*rules.Ruling, error
 	if err != nil {
 		return nil, err
 	}
-	return insist[rules.Ruling](ctx, c, request{http.MethodPost, "/v1/rulings", body, rand.Text()})
+	return insist[rules.Ruling](ctx, c, request{method: http.MethodPost, path: "/v1/rulings", body: body, key: rand.Text()})
 }
 
 // insist is call for a request that is safe to send twice. It tries again when

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 
 	"crest/internal/model/operation"
 )
@@ -21,4 +22,10 @@ func (c *Client) Operations(ctx context.Context) ([]operation.Listed, error) {
 func (c *Client) StartOperation(ctx context.Context, r operation.Request) (*operation.Listed, error) {
 	body, _ := json.Marshal(r) // That type always encodes.
 	return call[operation.Listed](ctx, c, request{method: http.MethodPost, path: "/v1/operations", body: body})
+}
+
+// PurgeOperation is safe to repeat.
+func (c *Client) PurgeOperation(ctx context.Context, name, by string) (*operation.Listed, error) {
+	body, _ := json.Marshal(map[string]string{"by": by}) // Strings always encode.
+	return call[operation.Listed](ctx, c, request{method: http.MethodPost, path: "/v1/operations/" + url.PathEscape(name) + "/purge", body: body})
 }

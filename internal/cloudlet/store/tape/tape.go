@@ -181,6 +181,18 @@ func (t *Tape) ClearSpare() error {
 	return writeSynced(t.spare, make([]byte, PageBytes), 0)
 }
 
+// WipeSpare is Spare that leaves nothing of earlier roots in that file.
+func (t *Tape) WipeSpare() error {
+	end := int64(len(t.newest.Load().encoded))
+	if err := t.Spare(); err != nil {
+		return err
+	}
+	rest := make([]byte, SlotBytes)
+	n, _ := t.spare.ReadAt(rest, end) // The file ends sooner.
+	clear(rest)
+	return writeSynced(t.spare, rest[:n], end)
+}
+
 func writeSynced(file File, data []byte, at int64) error {
 	if _, err := file.WriteAt(data, at); err != nil {
 		return err

@@ -40,3 +40,13 @@
       responses:
         "200": {description: The new operation., content: {application/json: {schema: *operation}}}
         default: *error
+  /v1/operations/{name}/purge:
+    post:
+      summary: Delete an ended operation from every hub, cloudlet and mirror
+      description: It answers once the purge is on record. The list of operations then shows which nodes have yet to carry it out.
+      x-role: admin
+      parameters: [{name: name, in: path, required: true, schema: *string}]
+      requestBody: {required: true, content: {application/json: {schema: {type: object, properties: {by: *by}}}}}
+      responses:
+        "200": {description: The operation., content: {application/json: {schema: *operation}}}
+        default: *error

@@ -111,11 +111,13 @@ func play(rt Runtime, w *host.World, s whole.Scenario) (o whole.Outcome) {
 	// The cluster starts late in an epoch, since nothing can be done before its first ranking.
 	time.Sleep(max(0, s.Cluster.Epoch-startBeforeCut))
 	began := time.Now()
-	memory := watchMemory(rt, s.Load.For, s.Keep)
-	record, err := torture.Run(context.Background(), s.Cluster, s.Load)
-	if o.Lasted = time.Since(began); err == nil {
-		err = errors.Join(judge(record, w, &o), memory.checkLevel())
+	var err error
+	if s.Season {
+		err = playSeason(w, s, &o)
+	} else {
+		err = playTorture(rt, w, s, &o)
 	}
+	o.Lasted = time.Since(began)
 	if s.Keep != "" {
 		err = errors.Join(err, keep(rt, folder, s.Keep))
 	}
@@ -123,6 +125,26 @@ func play(rt Runtime, w *host.World, s whole.Scenario) (o whole.Outcome) {
 		o.Failure = err.Error()
 	}
 	return o
+}
+
+func playTorture(rt Runtime, w *host.World, s whole.Scenario, o *whole.Outcome) error {
+	memory := watchMemory(rt, s.Load.For, s.Keep)
+	record, err := torture.Run(context.Background(), s.Cluster, s.Load)
+	if err != nil {
+		return err
+	}
+	return errors.Join(judge(record, w, o), memory.checkLevel())
+}
+
+func playSeason(w *host.World, s whole.Scenario, o *whole.Outcome) error {
+	season, record, err := torture.RunSeason(context.Background(), s.Cluster, s.Load)
+	if err != nil {
+		return err
+	}
+	o.Violations, o.Judged = season.Judge()
+	o.Faults, o.Digest, o.Summary = record.Faults, fmt.Sprintf("%016x", w.Traffic()), fmt.Sprintln("cases judged, by promise:", o.Judged)
+	data, err := json.Marshal(season)
+	return errors.Join(err, os.WriteFile(filepath.Join(folder, "season.json"), data, 0o600))
 }
 
 // judge judges the record as it comes back from its file, as `crest-bench judge` does.
