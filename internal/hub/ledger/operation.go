@@ -233,7 +233,7 @@ func placesOf(r *rules.Rules) (kept []rules.Ruling) {
 
 // outlastsItsOperation is true of any new kind of fact that is kept as rare.
 func (f fact) outlastsItsOperation() bool {
-	return !cmp.Or(f.Ruled != nil, f.Expired != "", f.Dropped != nil, f.Loss != nil, f.Custody != nil, f.Claims != nil, f.Provisional != nil, f.Photos != nil, f.Calls != 0)
+	return !cmp.Or(f.Ruled != nil, f.Expired != "", f.Dropped != nil, f.Loss != nil, f.Custody != nil, f.Claims != nil, f.Provisional != nil, f.Photos != nil, f.Push != nil, f.Calls != 0)
 }
 
 // absorbBeginning follows the facts that have outlasted the operation before.
