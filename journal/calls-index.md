@@ -74,3 +74,11 @@ The test for a new message had been "its counter is above all before it". Stubs,
 
 What stays serial hands out IDs, versions and places in line, and applies the batch. That is about 40 µs, so more cores can at best halve the time again. Sharding the index by sender would end that, but every page would then merge the shards, and a version would no longer be one number.
 The elapsed times of the first two changes were not measured apart.
+
+## Words stored once
+
+In a region the index was two thirds of a hub's growth on disk: 5 MB an epoch with 1,000 cloudlets, against a goal of 1 MB for everything.
+A row's searchable words were in its record and again in its line. A row of up to 50 messages is read anew at each change, so its record needs only a hash of them, and a search reads the line.
+On two hours of a region of 100 cloudlets (`BenchmarkAJournal`, 9,855 messages, six rounds), that took the index from 661 to 555 bytes a message. The CPU was within the noise of a busy machine: 86 to 101 µs.
+
+The goal is still missed fourfold. The rest is mostly the messages themselves, which the ledger also has. Reading them from there would cost a whole entry's decoding for each row of a page, and I did not try it.

@@ -119,7 +119,16 @@ func (q *Query) lists(lineKey []byte) bool {
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])
 }
 
-func (q *Query) fits(r *row) bool { return q.lists(r.lineKey()) && q.keeps(&r.listing) }
+func (x index) fits(q *Query, r *row) bool {
+	if !q.lists(r.lineKey()) {
+		return false
+	}
+	listed := r.listing
+	if len(q.Search) > 0 {
+		x.load(r.lineKey(), listed.code)
+	}
+	return q.keeps(&listed)
+}
 
 func (q *Query) keeps(l *listing) bool {
 	switch {
@@ -307,7 +316,7 @@ func (x index) rowAt(at slot, q *Query) *row {
 	if at.row == 0 {
 		r = x.rowByID(lastNumber(at.key))
 	}
-	if r == nil || hashOf(r.ID) != lastNumber(at.key) || !q.fits(r) {
+	if r == nil || hashOf(r.ID) != lastNumber(at.key) || !x.fits(q, r) {
 		return nil
 	}
 	return r

@@ -75,7 +75,9 @@ type row struct {
 	PleaChance        uint8
 	// Handled means that all its messages are.
 	Handled bool
-	listing listing
+	// Its listing's Words are stored only in its line, unless it has over fewItems and so must add to them. WordsSum stands for them.
+	listing  listing
+	WordsSum uint64
 	// Sole, in a row that is as it began, may have its one item. The historyTable then has none. Most rows stay so.
 	Sole []scene.Item
 }
@@ -393,7 +395,13 @@ func (r *row) code(c coder) {
 	numbers(c, &r.PleaChance)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
 	flags(c, &r.Ticked, &r.HasPhotos, &r.Handled)
-	r.listing.code(c)
+	if numbers(c, &r.WordsSum); c.r != nil || r.Items > fewItems {
+		r.listing.code(c)
+	} else {
+		bare := r.listing
+		bare.Words = ""
+		bare.code(c)
+	}
 	list(c, &r.Sole, codeItem)
 }
 

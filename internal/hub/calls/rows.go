@@ -111,6 +111,7 @@ func (ed *editor) write(edits []*edit) {
 	writeAll(ed.index, ed.isLast, edits, func(x index, e *edit) {
 		if e.Parts > 0 {
 			e.listing.Words = e.listing.Words.with(e.texts...)
+			e.WordsSum = hashOf(string(e.listing.Words)) >> 24
 			lend(e.code, func(encoded []byte) { ed.messages[e.number()].storedRow = string(encoded) })
 			x.list(e.row)
 		}

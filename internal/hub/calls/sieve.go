@@ -45,7 +45,7 @@ func stemOfKind(kind string) string { return "kind " + kind }
 func (x index) addToSieves(edits []*edit) {
 	sieves := map[uint64]sieve{}
 	for _, e := range edits {
-		if e.Parts == 0 || e.was != nil && e.was.Turn == e.Turn && e.was.listing.Words == e.listing.Words && e.was.listing.Kind == e.listing.Kind {
+		if e.Parts == 0 || e.was != nil && e.was.Turn == e.Turn && e.was.WordsSum == e.WordsSum && e.was.listing.Kind == e.listing.Kind {
 			continue
 		}
 		n := e.Turn / sieveTurns

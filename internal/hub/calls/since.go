@@ -89,7 +89,7 @@ func (x index) since(version uint64, q *Query) Changes {
 		} else if isLast := r != nil && r.Changed == changed; !isLast {
 			continue
 		}
-		if r != nil && q.fits(r) {
+		if r != nil && x.fits(q, r) {
 			if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
 				page.Rows = append(page.Rows, shown)
 				continue

@@ -29,7 +29,7 @@ func (x index) stands(q Query, version uint64, rows []Row, next string) bool {
 			return false
 		}
 		r := x.row(l.Row)
-		if r != nil && (senders[r.Sender] || q.fits(r) && (next == "" || q.compare(q.keyOf(r.standing(), end), end.from) <= 0)) {
+		if r != nil && (senders[r.Sender] || x.fits(&q, r) && (next == "" || q.compare(q.keyOf(r.standing(), end), end.from) <= 0)) {
 			return false
 		}
 	}

@@ -26,7 +26,7 @@ const (
 // triage notes what a row is found and ordered by. A correction that only adds detail takes nothing away.
 func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene.Item]) {
 	l, items := &e.listing, slices.Values(e.fresh)
-	if e.Items <= fewItems {
+	if e.Items <= fewItems || e.was != nil && e.was.Items <= fewItems {
 		e.Plight, e.Ticked, e.HasPhotos, e.Handled, items = plight.Plight{}, false, false, e.Items > 0, history
 		e.PleaChance = 0
 	} else if e.was != nil {
