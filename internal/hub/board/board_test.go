@@ -17,7 +17,7 @@ func get(path string) *httptest.ResponseRecorder {
 
 func TestThePageNeedsOnlyItsOwnFiles(t *testing.T) {
 	link := regexp.MustCompile(`(?:src=|href=|from )"([^"#]+)"`)
-	seen := map[string]bool{"/local/": true} // another page, which a hub serves beside the board
+	seen := map[string]bool{"/local/": true, "/local/crew.html": true} // other pages, which a hub serves beside the board
 	var visit func(path string)
 	visit = func(path string) {
 		if seen[path] {

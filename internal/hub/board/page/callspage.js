@@ -1,7 +1,7 @@
 // Fetches a page of calls only when it may have changed, and then only its changed rows.
 
 // The hub's pulse says when these change.
-const pageSize = 200;
+const pageSize = 100;
 const mostUrgent = "state=open%2Cacknowledged&order=urgent&after=";
 // Another page that had not changed is asked for again after quietMs, if any call has. Each is after a minute, for the sake of its waits.
 const quietMs = 4000;
@@ -9,6 +9,7 @@ const longestMs = 60_000;
 // Texts that take longer than this to come from their cloudlets show as changes of the list.
 const textsWaitS = 1;
 const mostPrinted = 5000;
+const printedAtOnce = 200;
 
 /** @type {{query: string, setting: string, status?: Pulse, at: number, changed: boolean, page: CallsPage} | undefined} */
 let last;
@@ -49,7 +50,7 @@ export function fetchForPaper({ hub, lost }, query) {
   try {
     do {
       /** @type {CallsPage} */
-      const page = hub.getAtOnce(`/v1/calls?${new URLSearchParams({ ...query, after })}&limit=${pageSize}`);
+      const page = hub.getAtOnce(`/v1/calls?${new URLSearchParams({ ...query, after })}&limit=${printedAtOnce}`);
       for (const call of page.calls) calls.set(call.id, call);
       after = page.next ?? "";
     } while (after && calls.size < mostPrinted);
