@@ -45,6 +45,15 @@ func (c *counting) setScheme(scheme *tally.Scheme, snapshot *step.Snapshot) {
 	}
 }
 
+// releaseSchemes follows an epoch's first ranking. A region's take megabytes each, and only a cloudlet that returns needs an old one again.
+func (c *Coordinator) releaseSchemes(epoch int64) {
+	for _, ranked := range c.countings.Values() {
+		if ranked.record.Epoch < epoch-1 {
+			ranked.scheme, ranked.ranked = nil, nil
+		}
+	}
+}
+
 // producer returns an empty one if the ranking did not count it.
 func (c *counting) producer(id string) ranking.StepProducer {
 	producers := c.record.Producers

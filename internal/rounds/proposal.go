@@ -195,6 +195,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	if j == c.regular {
 		c.noteWaitsInVain(j, &p.Step)
 		c.chooseKinds(j.attempt)
+		c.releaseSchemes(j.epoch)
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers, c.queuedWords())
 		c.grantWay()
