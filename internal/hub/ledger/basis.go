@@ -20,16 +20,15 @@ type caches struct {
 	stories    *lru.Cache[storyKey, incident.Story]
 	mapChanges *lru.Cache[*edition, uint64]
 	steps      *lru.Cache[uint64, *ranking.Step]
-	snapshots  *lru.Cache[uint64, *step.Snapshot]
-	bases      *lru.Cache[uint64, *step.Basis]
+	snapshots  *lately[uint64, *step.Snapshot]
+	bases      *lately[uint64, *step.Basis]
 	shown      *lru.Cache[*step.State, *catalog.Catalog]
 }
 
 func newCaches() (c caches) {
+	c.snapshots, c.bases = newLately[uint64, *step.Snapshot](16), newLately[uint64, *step.Basis](cachedMembers)
 	// These fail only for a size below one.
 	c.steps, _ = lru.New[uint64, *ranking.Step](2)
-	c.snapshots, _ = lru.New[uint64, *step.Snapshot](16)
-	c.bases, _ = lru.New[uint64, *step.Basis](8)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
 	c.stories, _ = lru.New[storyKey, incident.Story](1)
 	c.mapChanges, _ = lru.New[*edition, uint64](1)
@@ -97,6 +96,10 @@ func (l *Ledger) Basis(epoch int64, revision int) (*step.Basis, error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.basisOf(index)
+}
+
+func (l *Ledger) basisOf(index uint64) (*step.Basis, error) {
 	if b, ok := l.bases.Get(index); ok {
 		return b, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -57,11 +58,12 @@ type Members struct {
 	producers map[string]int
 	// catalogEpoch is what pins go by.
 	catalogEpoch int64
-	// basis and closings are worked out only once an item lies within the cuts.
-	basis                     func() (*step.Basis, error)
+	// closings are worked out only once an item lies within the cuts.
 	closings, closingsForLate func() ([]scoped, error)
-	// places gives each event's index in the scheme. It follows a basis that did not fail.
-	places func() map[uint64]int
+	// failure is why there is no basis.
+	failure atomic.Pointer[error]
+	// settings has each Setting that was asked for.
+	settings sync.Map
 
 	mu            sync.Mutex
 	photos, texts sorted
@@ -96,21 +98,6 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 	for i, p := range record.Producers {
 		m.producers[p.ID] = i
 	}
-	m.basis = sync.OnceValues(func() (*step.Basis, error) {
-		b, err := s.ledger.Basis(record.Epoch, record.Revision)
-		if err != nil {
-			slog.Warn("a ranking goes without photos and texts", "epoch", record.Epoch, "revision", record.Revision, "error", err)
-		}
-		return b, err
-	})
-	m.places = sync.OnceValue(func() map[uint64]int {
-		b, _ := m.basis()
-		places := map[uint64]int{}
-		for i := range b.Scheme.Events {
-			places[uint64(b.Scheme.Events[i].ID)] = i
-		}
-		return places
-	})
 	closings := func(forLate bool) func() ([]scoped, error) {
 		return sync.OnceValues(func() ([]scoped, error) {
 			b, err := m.basis()
@@ -130,6 +117,18 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 		return first, nil
 	}
 	return m, nil
+}
+
+// basis is not kept, since a search for a past event's photos can hold its Members for hours.
+func (m *Members) basis() (*step.Basis, error) {
+	if failure := m.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	b, err := m.ledger.basisOf(m.step.Index)
+	if err != nil && !errors.Is(err, ranking.ErrFetching) && m.failure.CompareAndSwap(nil, new(err)) {
+		slog.Warn("a ranking goes without photos and texts", "epoch", m.step.Epoch, "revision", m.step.Revision, "error", err)
+	}
+	return b, err
 }
 
 // Cuts returns a producer's cuts in the ranking. They are zero unless it is listed.
@@ -157,10 +156,11 @@ func (m *Members) Scheme() (entries.Set, error) {
 	return b.Scheme.Entries, nil
 }
 
-// Senders returns those of the ranking's rules. It follows a Scheme that did not fail.
+// Senders returns those of the ranking's rules.
 func (m *Members) Senders() photo.Senders {
-	b, _ := m.basis()
-	return photo.Senders{Muted: b.Rules.Muted(), Carried: b.Rules.Carried}
+	now := m.ledger.view()
+	r := now.editions[now.published[m.step.Index-1].Edition].rules
+	return photo.Senders{Muted: r.Muted(), Carried: r.Carried}
 }
 
 // Photos returns an event's photos, in the order that they were recorded.

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -184,5 +186,16 @@ func TestFollowersDescribeIncidentsAsTheLeaderDoes(t *testing.T) {
 				t.Errorf("after step %d the incident is %+v", e.Step.Index, got)
 			}
 		}
+	}
+}
+
+func TestAStepThatIsKeptKeepsNoOtherPart(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	e := wideEntry(l, 100)
+	lt.Commit(t, l, e)
+	kept, state := must(l.Step(1)), weak.Make(e.State)
+	lt.Commit(t, l, wideEntry(l, 101))
+	if runtime.GC(); state.Value() != nil {
+		t.Errorf("step %d still holds its state", kept.Index)
 	}
 }

@@ -181,7 +181,7 @@ func unreadable(cause error) error {
 
 // effectOf completes a step's fact, and returns its effect but for how its parts are stored.
 func (m *memory) effectOf(c *stepContent, f *publishedFact) (effect, error) {
-	s := &c.record.Step
+	s := new(c.record.Step) // Caches keep it, and must not keep all of c with it.
 	if err := m.checkStep(s, f); err != nil {
 		return effect{}, err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/photo"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -99,12 +101,25 @@ type Setting struct {
 }
 
 // Setting returns that of a producer's reports of an event.
-func (m *Members) Setting(producer string, event uint64) (s Setting) {
+func (m *Members) Setting(producer string, event uint64) Setting {
+	key := struct {
+		producer string
+		event    uint64
+	}{producer, event}
+	if known, found := m.settings.Load(key); found {
+		return known.(Setting)
+	}
 	b, err := m.basis()
 	if err != nil {
-		return s
+		return Setting{}
 	}
-	i, known := m.places()[event]
+	s := m.settingUnder(b, producer, event)
+	m.settings.Store(key, s)
+	return s
+}
+
+func (m *Members) settingUnder(b *step.Basis, producer string, event uint64) (s Setting) {
+	i, known := slices.BinarySearchFunc(b.Scheme.Events, event, func(e catalog.ViewEvent, id uint64) int { return cmp.Compare(uint64(e.ID), id) })
 	if !known {
 		return s
 	}
