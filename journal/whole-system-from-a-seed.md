@@ -122,3 +122,9 @@ The planted bug "a copy answers for its original" was missed at both loads. More
 The judge still does not know `aged`. No fault of the torture brings counted reports back to a new disk, and if a ranking had it, its scores would fail the `exact` check.
 
 One new seed showed the judge to be wrong. A hub in a minority ranked an epoch that had ended before a commander undid a mute, and counted the sender. A node that works by itself starts from the newest rules that it has, its step names them, and `crest rank` agreed. The judge now applies every ruling of a provisional step, which is as exact as before, and the manual says so.
+
+## Two seeds at b030f53c in which the test was wrong
+
+**Seed 23** left a cloudlet `data-lost` for good. Its clone had been the last to reach the hub, and its own link was down when the torture's operator accepted the loss. An acceptance covers only the log that the hubs have seen, so the original rightly needed another, and the operator never gave it. The operator now accepts once more, but only after a clone, and only if the cloudlet was unlinked at the first acceptance.
+
+**Seed 11** announced a split that no ruling named. An undone merge had been announced as that split an epoch earlier, but its second part was not ranked then. When it was, four reports moved to it, and the first part had left the ranking. The hubs cannot tell whether those four are among the reports that they showed since the split, so they announce the move, as docs/identity.md says. Leaving it out would risk an ID that changes its meaning in silence. The judge now takes such a repetition within the window, if the ranking has that move, and lets it rename no scene.

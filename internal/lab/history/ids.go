@@ -70,7 +70,9 @@ func (j *judge) reshape(n naming, change Change) {
 	for _, id := range change.From {
 		scenes = append(scenes, j.withHalves(n.scenes[id]...)...)
 	}
-	if change.Ruling == 0 {
+	if change.Ruling == 0 && j.repeatsRuledSplit(change) {
+		return // It lets no scene take another ID.
+	} else if change.Ruling == 0 {
 		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)
 	}
 	for _, scene := range slices.Compact(slices.Sorted(slices.Values(scenes))) {
@@ -85,6 +87,21 @@ func (j *judge) reshape(n naming, change Change) {
 		}
 		n.scenes[id] = scenes
 	}
+}
+
+// repeatsRuledSplit reports whether a split only tells of reports that take a way which a ruling's split announced within the window.
+// A part that was not ranked at once gets its reports later, and the hubs cannot tell those from reports that they have shown since.
+func (j *judge) repeatsRuledSplit(change Change) bool {
+	isThatWay := func(ruled Change) bool {
+		isRecent := ruled.Seq < change.Seq && change.Epoch-ruled.Epoch <= int64(j.Settings.Window)
+		return isRecent && ruled.Ruling != 0 && ruled.Type == Split && slices.Equal(ruled.From, change.From) && slices.Equal(ruled.To, change.To)
+	}
+	for _, e := range j.ledger {
+		if slices.ContainsFunc(e.Changes, func(c Change) bool { return c.Seq == change.Seq }) && !slices.ContainsFunc(e.Moved, func(m Move) bool { return slices.Equal([]string{m.From, m.To}, change.To) }) {
+			return false
+		}
+	}
+	return change.Type == Split && slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.Changes, isThatWay) })
 }
 
 func (j *judge) bind(n naming, e entry, id string, scenes []int) {

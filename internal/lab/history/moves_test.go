@@ -40,3 +40,24 @@ func TestMovesAreCountedFromTheReceipts(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARulingsRecentSplitMayBeRepeatedForAMove(t *testing.T) {
+	for name, doctor := range map[string]func(ruled, again *Change, moves *[]Move){
+		"":              func(_, _ *Change, _ *[]Move) {},
+		"no ruling":     func(ruled, _ *Change, _ *[]Move) { ruled.Ruling = 0 },
+		"long ago":      func(ruled, _ *Change, _ *[]Move) { ruled.Epoch -= 6 },
+		"another way":   func(ruled, _ *Change, _ *[]Move) { ruled.To = []string{"E-1", "E-3"} },
+		"a merge":       func(_, again *Change, _ *[]Move) { again.Type = Merge },
+		"nothing moved": func(_, _ *Change, moves *[]Move) { *moves = nil },
+	} {
+		ruled := Change{Seq: 1, Epoch: 10, Type: Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}, Ruling: 1}
+		again, moves := ruled, []Move{{"E-1", "E-2", 4}}
+		again.Seq, again.Epoch, again.Ruling = 2, 11, 0
+		doctor(&ruled, &again, &moves)
+		j := &judge{Record: &Record{Settings: Settings{Window: 6}}}
+		j.ledger = []entry{{Ranking: &Ranking{Changes: []Change{ruled}}}, {Ranking: &Ranking{Changes: []Change{again}, Moved: moves}}}
+		if j.repeatsRuledSplit(again) != (name == "") {
+			t.Errorf("%q is judged wrongly", name)
+		}
+	}
+}

@@ -194,7 +194,21 @@ func (g *rig) clone(ctx context.Context, b blow) error {
 	if err := g.runClone(ctx, s, i, b); err != nil {
 		return err
 	}
-	return g.readmit(ctx, s.ID, time.Now().Add(g.epoch()+history.Reconnect))
+	if err := g.readmit(ctx, s.ID, time.Now().Add(g.epoch()+history.Reconnect)); err != nil || !g.isUnlinked(ctx, s.ID) {
+		return err
+	}
+	// The hubs may have heard the clone last. An acceptance then covers only the clone's log, and the original needs another.
+	for g.isUnlinked(ctx, s.ID) && sleep.For(ctx, g.paced(poll)) {
+	}
+	return g.readmit(ctx, s.ID, time.Now().Add(g.epoch()))
+}
+
+// isUnlinked is false unless some hub says so.
+func (g *rig) isUnlinked(ctx context.Context, id string) bool {
+	return slices.ContainsFunc(g.readers, func(r *reader) bool {
+		var links struct{ Unlinked []string }
+		return r.get(ctx, "/v1/silences", &links) == nil && slices.Contains(links.Unlinked, id)
+	})
 }
 
 func (g *rig) runClone(ctx context.Context, s *station, i backup, b blow) error {
