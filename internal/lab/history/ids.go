@@ -96,12 +96,12 @@ func (j *judge) repeatsRuledSplit(change Change) bool {
 		isRecent := ruled.Seq < change.Seq && change.Epoch-ruled.Epoch <= int64(j.Settings.Window)
 		return isRecent && ruled.Ruling != 0 && ruled.Type == Split && slices.Equal(ruled.From, change.From) && slices.Equal(ruled.To, change.To)
 	}
-	for _, e := range j.ledger {
-		if slices.ContainsFunc(e.Changes, func(c Change) bool { return c.Seq == change.Seq }) && !slices.ContainsFunc(e.Moved, func(m Move) bool { return slices.Equal([]string{m.From, m.To}, change.To) }) {
-			return false
-		}
+	hasItsMove := func(e entry) bool {
+		return slices.ContainsFunc(e.Changes, func(c Change) bool { return c.Seq == change.Seq }) &&
+			slices.ContainsFunc(e.Moved, func(m Move) bool { return slices.Equal([]string{m.From, m.To}, change.To) })
 	}
-	return change.Type == Split && slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.Changes, isThatWay) })
+	return change.Type == Split && slices.ContainsFunc(j.ledger, hasItsMove) &&
+		slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.Changes, isThatWay) })
 }
 
 func (j *judge) bind(n naming, e entry, id string, scenes []int) {
