@@ -69,7 +69,7 @@ The second left a site without its own new events for up to four epochs. With 40
 
 ## What is left
 
-- In a fleet with districts, a light cloudlet is quiet whatever its budget. After a surge it can be missing for `budget` until the whole catalog has come.
+- In a fleet with districts, a light cloudlet is quiet whatever its budget. After a surge it could be missing until the whole catalog had come. It now gets [only its part](parts-of-the-catalog.md).
 - The short lead goes by the number of districts, which only suggests a thin load. A busy fleet with over 100 districts has a third of the room for its catalog. The lead should follow the load, but it is part of the rules.
 - A district's event that begins within the lead still waits an epoch. One more grouping of the region takes about 5 CPU-s, which is too long for after the cut.
 - Samples are drawn as before. Drawing every vote of the region added three points in the first epoch and none later, for half as much CPU again.
