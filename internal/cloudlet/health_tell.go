@@ -28,7 +28,7 @@ func (h *health) tellHub(ctx context.Context) {
 	var over *link.Conn
 	var told vitals.Report
 	var quietUntil, gaugedAt time.Time
-	for noneWaitedAt := time.Now(); sleep.Tick(ctx, time.Second); {
+	for noneWaitedAt := time.Now(); h.awaitLook(ctx, over != nil && told.WaitingCalls == 0); {
 		if conn := h.conn.Load(); conn != over {
 			over, told, quietUntil, gaugedAt = conn, vitals.Report{}, time.Time{}, time.Time{}
 		}
@@ -52,6 +52,16 @@ func (h *health) tellHub(ctx context.Context) {
 			told, quietUntil = now, time.Now().Add(min(tellEvery, epoch))
 		}
 	}
+}
+
+// awaitLook waits a second. While no call waits and no report comes, it waits up to one part in idleShare of an epoch.
+func (h *health) awaitLook(ctx context.Context, isCalm bool) bool {
+	const idleShare, longest = 30, 10 * time.Second
+	if idle := min(h.rules.Load().Settings.Epoch()/idleShare, longest); isCalm && h.waitingCalls() == 0 && idle > time.Second {
+		_, moved := h.log.Position()
+		sleep.TickOr(ctx, idle, moved)
+	}
+	return sleep.Tick(ctx, time.Second)
 }
 
 // report describes a cloudlet at which calls have been waiting for some time, if any wait.

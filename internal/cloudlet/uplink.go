@@ -422,10 +422,11 @@ func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
 		if more { // In a flood, what was read for the calls is not kept for long.
 			pause = shortest
 		}
+		_, moved := u.log.Position()
 		u.mu.Lock()
 		current := u.responder.Current(task)
 		more = current && u.votes.ReadAhead(task.Reader)
-		if u.mu.Unlock(); !current {
+		if u.mu.Unlock(); !current || !more && !sleep.TickOr(ctx, 0, moved) {
 			return
 		}
 	}
