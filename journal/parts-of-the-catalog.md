@@ -38,7 +38,7 @@ Labels and censuses go to the cloudlet's disk, where the hub cannot check them. 
 |---|---|---|
 | Neither: all busy, whole catalog | 7,037, of which catalog 4,313 | 6,455, of which 2,555 |
 | Parts alone | 3,148, of which 890 | 5,644, of which 1,191 |
-| Quiet cloudlets alone | 1,189 | AUTO200 |
+| Quiet cloudlets alone | 1,189 | 4,700 to 6,200, with a fifth of them turning busy |
 | The first epoch: neither; parts; quiet | 13,027; 4,438; 1,543 | 16,275; 8,785; 5,090 |
 
 In the region of 1,000, the 59 busiest cloudlets on parts took 3.8 KB of catalog each an epoch, where the whole took 17 to 25 KB. Their votes take about as little, so they now stay quiet.

@@ -120,7 +120,7 @@ func TestTheEventsThatAReportTouchesMatchItAsAllDo(t *testing.T) {
 	r, all, kept, matched := rules.Default(), 0, 0, 0
 	rapid.Check(t, func(t *rapid.T) {
 		v := drawView(t)
-		for range 20 {
+		for range 40 {
 			f, site := drawFeatures(t), new(drawPoint(t))
 			var held []Held
 			for ruling := range rapid.Uint64Range(0, 3).Draw(t, "closings") {
