@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"crest/internal/model/operation"
 )
 
 // The promises about operations.
@@ -49,7 +47,9 @@ type Word struct {
 
 // Played is what the hubs showed of one operation.
 type Played struct {
-	operation.Listed
+	Name          string
+	Drill, Purged bool
+	Started       time.Time
 	// Shown has the Mark of each plea that it listed, and Open of those that it listed last, as not closed.
 	Shown, Open map[string]bool
 	// Reporters gives the most that any ranking had at each Scene.

@@ -191,7 +191,7 @@ func (s *season) direct(ctx context.Context, faults *sync.WaitGroup) {
 }
 
 func newPlayed(name string, drill bool) history.Played {
-	return history.Played{Listed: operation.Listed{Name: name, Drill: drill}, Shown: map[string]bool{}, Reporters: map[int]uint64{}, SaysExercise: map[string]bool{}}
+	return history.Played{Name: name, Drill: drill, Shown: map[string]bool{}, Reporters: map[int]uint64{}, SaysExercise: map[string]bool{}}
 }
 
 func (s *season) carryOff(ctx context.Context) []byte {
@@ -384,7 +384,7 @@ func (s *season) purge(ctx context.Context) {
 		if i != spared {
 			s.strikeNow(ctx, dice, &faults)
 			s.trouble(s.insist(ctx, "operation", "purge", s.Operations[i].Name))
-			s.Operations[i].State = "purged"
+			s.Operations[i].Purged = true
 		}
 	}
 	faults.Wait()
@@ -400,7 +400,7 @@ func (s *season) purge(ctx context.Context) {
 func (s *season) search() {
 	var sought []string
 	for _, w := range s.Words {
-		if first, _ := s.During(w); s.IsPlayed(w) && s.Operations[first].State == "purged" {
+		if first, _ := s.During(w); s.IsPlayed(w) && s.Operations[first].Purged {
 			if sought = append(sought, w.Mark); w.Photo != nil {
 				sought = append(sought, string(w.Photo))
 			}

@@ -49,7 +49,7 @@ func (c *Client) ExportOperation(ctx context.Context, o operation.Listed, dir st
 			return err
 		}
 		w := bufio.NewWriter(file)
-		if o.Drill && filepath.Ext(name) == ".jsonl" {
+		if o.Drill && filepath.Ext(name) != ".csv" {
 			err = write(exerciseLines{w})
 		} else {
 			err = write(w)
