@@ -50,9 +50,11 @@ For the top 25 alone, at the region's load, shipping the text takes 1,501 bytes 
 | Change | crest |
 |---|---|
 | Before | 2,000 |
-| The longer quiet window, and excerpts at 60 bytes an epoch in place of 150 | 1,690 |
+| The longer quiet window, as with three hubs, and excerpts at 60 bytes an epoch in place of 150 | 1,690 |
 | The comparison spares crest the keep-alives that its own messages replace, as it does the text | 1,631 |
 | Excerpts without the grid, and with the quick coding | 1,606 |
+
+With the window of a lone hub it is 1,834.
 
 crest's payload is 433 bytes and the text's 388, but crest also tells each cloudlet its reports' events, which takes one more packet and its acknowledgement.
 Three more savings were counted and not built: half of each sender's hash (40 bytes), a coding of votes that learns from the window (about 55), and shorter fixed fields (35).
