@@ -107,6 +107,11 @@ func (h *handler) again(f *filled, err error) (int, page.Form) {
 
 // submit answers with a receipt, or with the form again and its text kept.
 func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, page.Page) {
+	// A crew that was sent to the station would miss the house.
+	if f.Here && h.hasAddress(f.Where) {
+		f.Here = false
+		f.note(page.AddressNotHere)
+	}
 	words, asPosted := f.words(), f
 	switch do := r.URL.Query().Get("do"); {
 	case do == "withdraw" && f.Version > 0:

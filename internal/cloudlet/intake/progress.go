@@ -128,7 +128,7 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 	for i := range reports {
 		p, readErr := h.progressOf(&reports[i])
 		if err = errors.Join(err, readErr); p.IsCall || f.code != "" && readErr == nil {
-			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p, Form: f.toCorrect(&reports[i].Report)})
+			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p, Words: h.wordsToShow(&f, &reports[i]), Form: f.toCorrect(&reports[i].Report)})
 		}
 	}
 	switch {
@@ -138,6 +138,26 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 		shown.Problem = page.CannotCheck
 	}
 	return http.StatusOK, shown
+}
+
+// wordsToShow gives none to the holder of a code, who may be anyone. A call that was taken back has the words that it had until then.
+func (h *handler) wordsToShow(f *filled, saved *store.Saved) *page.Words {
+	if f.code != "" {
+		return nil
+	}
+	said := &saved.Report
+	if said.Withdraws && saved.Seq != 0 {
+		versions, _ := h.Store.Versions(*saved) // progressOf has said if they cannot be read
+		for i := range versions {
+			if !versions[i].Report.Withdraws {
+				said = &versions[i].Report
+			}
+		}
+	}
+	if said.Withdraws {
+		return nil
+	}
+	return &page.Words{Text: said.Text, Where: said.Place, Contact: said.Contact}
 }
 
 // toCorrect names the form of a report that is being checked. A code lets its holder only read.

@@ -60,6 +60,12 @@ func (h *handler) isPlaced(r *report.Report) bool {
 	return reader.Placing(r, reader.where).Placed && (r.Here || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
 }
 
+// hasAddress reports whether a typed place has a house's number and street.
+func (h *handler) hasAddress(place string) bool {
+	reader := h.currentReader()
+	return place != "" && slices.ContainsFunc(reader.Extract(&report.Report{Place: place}, reader.where.Site).Phrases, func(p *feature.Phrase) bool { return p.Address })
+}
+
 // placesAlike reports whether two reports are put at the same place.
 func (h *handler) placesAlike(a, b *report.Report) bool {
 	reader := h.currentReader()

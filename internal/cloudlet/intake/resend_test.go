@@ -19,7 +19,7 @@ func TestAFormThatBreaksOffAgainAndAgainIsCompletedByItsResend(t *testing.T) {
 		}
 	}
 	// It has come whole, so more words may be the next person's.
-	expectPage(t, p.send(form, append(fields, "here", "on")...), 409)
+	expectPage(t, p.send(form, append(fields, "people", "3")...), 409)
 }
 
 func TestACorrectionThatFirstBrokeOffLeavesNoSecondReport(t *testing.T) {

@@ -104,7 +104,7 @@ func TestACodeLeadsToNoCorrection(t *testing.T) {
 func TestACorrectionFromTheAnswerPageStartsWithAllThatIsSaved(t *testing.T) {
 	c := start(t)
 	p := c.phone("192.0.2.1")
-	p.send(p.open("/"), "text", "Trapped", "danger", "on", "here", "on", "where", "12 Elm Street", "contact", "555-0101",
+	p.send(p.open("/"), "text", "Trapped", "danger", "on", "here", "on", "where", "Room 12", "contact", "555-0101",
 		"people", "3", "water", "50", "kind", "flood", "landmark", c.Config.Handler.(*handler).choices("").Landmarks[0].Value)
 	saved := c.newest(t)
 	var f filled

@@ -38,7 +38,7 @@ func (a Answer) Elapsed() string {
 	return fmt.Sprintf("%d h %02d min", a.Age/time.Hour, a.Age/time.Minute%60)
 }
 
-// Check says what has become of some calls, and asks for a code. It has none of their words.
+// Check says what has become of some calls, and asks for a code.
 type Check struct {
 	// Fields only say whose page it is.
 	Fields
@@ -52,9 +52,14 @@ type Check struct {
 type Checked struct {
 	Seq uint64
 	Progress
+	// Words say whose call it is, if it is this browser's. A code shows none.
+	Words *Words
 	// Form names the form that can correct it, if that is this browser's.
 	Form *Fields
 }
+
+// Words are enough of a report to tell it from the others that a volunteer has sent.
+type Words struct{ Text, Where, Contact string }
 
 func (Check) name() string { return "check" }
 

@@ -63,6 +63,9 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, "an Idempotency-Key is at most %d printable ASCII characters", maxKeyBytes)
 	}
 	asked.By = holderOf(r).Author(asked.By)
+	if err := s.checkSplit(r.Context(), asked.Ruling); err != nil {
+		return err
+	}
 	ruling, repeated, err := s.ledgerFor(r).RuleIf(asked.Ruling, key, s.Now(), asked.Conditions)
 	if err != nil {
 		return err
