@@ -21,7 +21,7 @@ const splitPatience = 3 * time.Second
 // checkSplit refuses a split that the next step could not carry out, so that its author need not wait an epoch to learn of that.
 // It leaves to the ledger a ruling that is malformed or is a retry, and to the step one that may yet succeed.
 func (s *server) checkSplit(ctx context.Context, split rules.Ruling) error {
-	if split.Action != rules.Split || split.Validate() != nil {
+	if isSound := split.Validate() == nil; split.Action != rules.Split || !isSound {
 		return nil
 	}
 	known, inForce := s.Ledger.Catalog()
