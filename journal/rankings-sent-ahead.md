@@ -63,3 +63,18 @@ So a record stays until every window that holds its epoch is complete. A revisio
 ## Damage
 
 Several hubs already mend each other's values one by one, whether whole or deltas, and now a test shows that later rankings are read through a mended one. So they store small texts as deltas too, and the simulator's fleets exercise that. Only a lone hub still stores those whole.
+
+## A hub that catches up, and a district that returns
+
+All of these ran in virtual time, with no violation.
+
+| Case | Result |
+|---|---|
+| An empty hub replaces the leader of 1,000 cloudlets | It is ready after 111 s. The next ranking takes 1.89 s, against 1.85 and 1.83 before. The failover itself took 7.1 s. |
+| The same with 250 cloudlets and epochs of 60 s, so that it catches up across two cuts | It is ready after 98 s. Those two commits take 0.70 and 0.72 s, and the others 0.71 to 0.87. Learn ends as late as 8 s before the cut, where it had 15 to 20. |
+| 12 of 40 cloudlets return after three hours, to three far hubs | All are in the latest ranking after 7 s. The 23 revisions of the past take 27 s. The next rankings take 1.59 s, as before. |
+| One of six returns after three days, in `lab/sim`, which has no commit time | It is in the latest ranking after 1 s. Its 111 revisions take 71 s. |
+
+Far hubs commit about one revision a second, and an absence needs one for every two or three epochs. So three days should take five to eight minutes in a small fleet. That was not run with whole nodes, nor in a region, where each revision also computes for longer.
+
+Reading the code showed one transfer that no pacing covered. A new hub asks for a checkpoint of the calls' index, which has 650 bytes for each message where the journal has 190. It took every second turn from the volumes, and did not pause for rankings. It now pauses, and is not sought over a thin line.

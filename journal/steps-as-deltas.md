@@ -75,6 +75,8 @@ Revisions have no class of their own: steps are numbered, so one that waited wou
 
 ## What is left
 
+[A draft](rankings-sent-ahead.md) has since dealt with the first and the last of these.
+
 A ranking at the peak still needs 0.7 s of a 2 Mbit/s line for each hub. A revision still encodes and compares all of its JSON.
 The votes of partial rankings take about 1.3 MB an epoch (65 KB for 100 cloudlets), up to 256 MB. A revision now sends only what it adds to them, 0.3 to 2.6 KB for 100 cloudlets.
 From one epoch to the next a dictionary saves only a fifth, since the record is coded anew. It would have to be cut by the epochs of its votes.
