@@ -66,4 +66,6 @@ The torture's judge follows one history, by some 20 kinds of promise. Teaching e
 - The ledger expected an operation's first announcement to be number 1, and the step went on counting. The ranking fell back to known events. Tests on real processes had passed, since their drills announced nothing. The simulator's first seed found it.
 - A drill's export, loaded in the storm, got 503 for ever: its copies were saved, hidden, and then not found. Refusing those lines would have stopped a whole bundle at its first, with real pleas behind it. They now count as saved before.
 - A correction that named a drill's report by its `seq` was refused as another sender's. That is just what an actor in real danger would send. It is now saved as a report of its own.
+- A hub that had just rebooted dated a switch by the last time that it knew, two minutes early (seed 26). It now waits until it is sure of the time.
+- After a restore from an earlier operation, the witness's trace put the later one's event names into the earlier one's record, where a purge missed them (seeds 18 and 28).
 - The first plan had a margin of a second before the switch, for clocks. It would have made real any plea that an actor sent just before. The command now lasts two seconds instead, so all that is sent after it returns is on the new side.

@@ -151,7 +151,7 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 
 	h.startClock(roster)
 	h.asker, h.members = ranker.NewAsker(h.ledger), membership.NewService(roster, h.ledger, h.clock, &h.router)
-	h.operations = &operations.Service{Config: cfg, Members: h.members, Recovery: h.recovery, Ledger: h.ledger, Calls: h.calls, Now: h.clock.Now}
+	h.operations = &operations.Service{Config: cfg, Members: h.members, Recovery: h.recovery, Ledger: h.ledger, Calls: h.calls, Clock: h.clock}
 	h.minority = &desk.Minority{Config: cfg, Ledger: h.ledger, Calls: h.calls, Outbox: box, Clock: h.clock, Members: h.members, Withheld: h.recovery.Withheld}
 	h.recovery.Clock, h.recovery.Members, h.recovery.Calls, h.recovery.Outbox, h.recovery.TakeLapsed = h.clock, h.members, h.calls, box, h.minority.TakeLapsed
 	slog.Info("hub started", "id", cfg.ID, "cluster", roster.Cluster, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)

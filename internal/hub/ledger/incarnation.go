@@ -66,7 +66,9 @@ func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f := &reincarnation{Reach: m.reach().Join(c.Reach), At: c.At, Lost: c.Lost, SitesFrom: max(m.newest().from, m.firstOpenEpoch())}
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
-	if c.Trace != nil {
+	if isOfALaterOperation := f.Operations.Running().ID != m.operations.held; c.Trace != nil && isOfALaterOperation {
+		e.marks = m.marksAfter(c.Trace) // Its events must not stay in this one's record.
+	} else if c.Trace != nil {
 		f.Events, f.Rankings, e.marks = m.lostEvents(c.Trace), m.lostRankings(c.Trace), m.marksAfter(c.Trace)
 		e.state = step.Remember(e.state, f.Events)
 	}

@@ -14,6 +14,8 @@ import (
 	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 // drillEpochs is enough for a few volumes.
@@ -189,6 +191,17 @@ func TestARestoreNeverBringsADrillBack(t *testing.T) {
 		t.Fatal("the restored drill passes for the running operation")
 	}
 	wantDrillReadable(t, beginStorm(t, l, dir))
+}
+
+func TestARestoredDrillGetsNoEventOfTheStorm(t *testing.T) {
+	dir := t.TempDir()
+	witnessed := beginStorm(t, playedDrill(t, dir), dir).Reach()
+	trace := &ledger.Trace{Facts: witnessed.Facts, Remembered: step.Remembered{Events: []catalog.Event{{ID: 900}}}}
+	l := playedDrill(t, t.TempDir())
+	orFail(t, l.Resume(witnessed, trace, storm.ID.Time()))
+	if _, state, _ := l.Head(); state.Catalog.Find(900) != nil {
+		t.Fatal("the drill's record has it, so a purge of the storm would leave it there")
+	}
 }
 
 func TestANewOperationKeepsPlacesAndNoOtherRuling(t *testing.T) {

@@ -27,7 +27,7 @@ func (s *Service) List() (all []operation.Listed) {
 
 // yetToFollow names the cloudlets in service that are not known to work in an operation.
 func (s *Service) yetToFollow(id operation.ID) []string {
-	ids, progress, epoch := []string{}, s.Ledger.Progress(), s.Ledger.FirstRules().Settings.EpochOf(s.Now())
+	ids, progress, epoch := []string{}, s.Ledger.Progress(), s.Ledger.FirstRules().Settings.EpochOf(s.Clock.Now())
 	for _, m := range s.Ledger.Fleet() {
 		if progress[cloudletNode(m.ID)].Running < id && !m.Revoked && !m.RetiredBy(epoch) {
 			ids = append(ids, m.ID)

@@ -24,7 +24,7 @@ const (
 
 // Purge has an ended operation deleted everywhere. It is safe to repeat.
 func (s *Service) Purge(as *ledger.Ledger, o operation.Operation, by string) error {
-	return as.Purge(o.ID, by, s.Now())
+	return as.Purge(o.ID, by, s.Clock.Now())
 }
 
 // keepErasing deletes what this hub has of purged operations. It does so at each start, since a folder may have been put back.

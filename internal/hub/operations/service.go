@@ -21,6 +21,7 @@ import (
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/diskspace"
+	"crest/internal/hub/fleetclock"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/membership"
 	"crest/internal/hub/recovery"
@@ -37,6 +38,8 @@ const (
 	driftShare = 10_000
 	mostDrift  = time.Minute
 )
+
+var errUnsureOfTime = fmt.Errorf("%w: the hubs have rebooted, and have yet to check the time with the cloudlets; try again in a minute", ledger.ErrUnavailable)
 
 func folderOf(hubDir string, id operation.ID) string {
 	return filepath.Join(hubDir, Dir, strconv.FormatInt(int64(id), 10))
@@ -64,7 +67,7 @@ type Service struct {
 	Recovery *recovery.Service
 	Ledger   *ledger.Ledger
 	Calls    *calls.Register
-	Now      func() time.Time
+	Clock    *fleetclock.Clock
 
 	reading reading
 }
@@ -110,6 +113,9 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	if r.Carry && (ended.Drill || r.Drill) {
 		return ended, &ledger.Conflict{Reason: "calls are carried only from a real operation to a real one; leave out --carry"}
 	}
+	if s.Clock.Doubting() { // Its time would put reports on the wrong side of the switch.
+		return ended, errUnsureOfTime
+	}
 	left, err := s.Calls.Unfinished(ctx, !ended.Drill && !r.Drill)
 	if err != nil {
 		return ended, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
@@ -120,7 +126,7 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 		}
 	}
 	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
-	now := s.Now()
+	now := s.Clock.Now()
 	b := ledger.Beginning{
 		Operation: operation.Operation{ID: operation.ID(now.UnixMilli()), Name: r.Name, Drill: r.Drill, By: r.By},
 		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries,
@@ -150,7 +156,7 @@ func (s *Service) checkRealEnd(r operation.Request, open int) error {
 	_, waiting := s.Calls.Counts()
 	away := slices.Collect(maps.Keys(waiting))
 	if latest := s.Ledger.Latest(); latest != nil {
-		marks, running := s.Ledger.Marks(), s.Ledger.FirstRules().Settings.EpochOf(s.Now())
+		marks, running := s.Ledger.Marks(), s.Ledger.FirstRules().Settings.EpochOf(s.Clock.Now())
 		for _, m := range latest.Missing {
 			member, _ := s.Ledger.Member(m.ID)
 			if _, hasRun := marks[m.ID]; hasRun && !member.Revoked && !member.RetiredBy(running) {

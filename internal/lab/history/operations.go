@@ -49,7 +49,8 @@ type Word struct {
 type Played struct {
 	Name          string
 	Drill, Purged bool
-	Started       time.Time
+	// Started is by the hubs, and Asked is when the technician first tried.
+	Asked, Started time.Time
 	// Shown has the Mark of each plea that it listed, and Open of those that it listed last, as not closed.
 	Shown, Open map[string]bool
 	// Reporters gives the most that any ranking had at each Scene.
@@ -109,6 +110,7 @@ func (s *Season) Judge() (broken []Violation, judged map[Promise]int) {
 				check(Clean, o.Reporters[scene] <= mayCount[scene], "%q ranks %d reporters of the drill %q, of which %d were in doubt", o.Name, o.Reporters[scene], earlier.Name, mayCount[scene])
 			}
 		}
+		check(Clean, !o.Started.Before(o.Asked.Add(-switchDoubt)), "%q is dated %v, and was first asked for at %v", o.Name, o.Started, o.Asked)
 		for what, says := range o.SaysExercise {
 			check(Marked, says == o.Drill, "in %q, %s says that it is an exercise: %v", o.Name, what, says)
 		}

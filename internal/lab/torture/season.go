@@ -228,6 +228,7 @@ func (s *season) start(ctx context.Context, dice *rand.Rand, faults *sync.WaitGr
 			}
 		}
 		if !struck {
+			next.Asked = time.Now()
 			s.strikeNow(ctx, dice, faults)
 		}
 		said, err := s.onFolder(ctx, args...)
