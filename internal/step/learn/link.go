@@ -213,7 +213,7 @@ func (k *linker) bestHome(b *bundle) offer {
 		return best
 	}
 	alone := k.asEvent(b.few, b.kind, b.placeOdds)
-	for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return k.mayJoin(home, b) }) {
+	for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return k.mayBePart(home, b) }) {
 		if gain := k.gain(home, b, alone); gain > best.gain {
 			best = offer{home, gain, len(home.members)}
 		}
@@ -266,13 +266,16 @@ func (k *linker) likeliestBundle(st *statement) *bundle {
 // strays reports of each bundle whether it is slight, and may well be a part of some other, although no one is likely
 // enough. Its row would more often be a second one of that event than help anybody.
 func (k *linker) strays() []bool {
-	const doubt = 4 * nat
+	const doubt = 6 * nat
 	return parallel.Map(k.bundles, func(b *bundle) bool {
 		if !k.isNoisy || len(b.venues) == 0 || b.witnesses > 1 || len(b.members) > solidPins || !k.mayGetARow(b) || slices.ContainsFunc(b.members, needsItsRow) {
 			return false
 		}
+		if showsNoScene := len(b.members) == 1 && b.labels.total == 0 && b.witnesses == 0; showsNoScene {
+			return true
+		}
 		parts := never
-		for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return len(home.members) > solidPins && k.mayBePart(home, b) }) {
+		for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return len(home.members) > 1 && k.mayBePart(home, b) }) {
 			parts = lnSum(parts, k.asPart(home, b.few, nil))
 		}
 		return parts > k.asEvent(b.few, b.kind, b.placeOdds)-doubt

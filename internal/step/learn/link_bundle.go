@@ -42,8 +42,8 @@ type summary struct {
 	labels, anchorLabels, towns counts[*label]
 	words                       counts[*word]
 	// sorts counts the facilities in its labels, and landmarks the uses of those that are landmarks.
-	sorts     counts[string]
-	landmarks int
+	sorts             counts[string]
+	landmarks, houses int
 
 	// few stand for its members, and placeOdds is the likelihood of their places as an event by themselves.
 	few       []*statement
@@ -94,6 +94,9 @@ func (k *linker) countMembers(b *bundle) {
 			}
 			if l.sort != "" {
 				b.sorts.add(l.sort)
+			}
+			if l.isHouse {
+				b.houses++
 			}
 			if l.isLandmark() {
 				b.landmarks++

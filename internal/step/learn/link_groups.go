@@ -30,15 +30,19 @@ func (k *linker) makeGroups(region []*sample, items []*item, strays []bool) {
 			continue
 		}
 		for _, st := range b.members {
-			st.group, st.drawn = nil, false
+			st.group, st.drawn, st.isStray = nil, false, strays[i]
 		}
 	}
 	for _, it := range items {
 		it.in.items = append(it.in.items, it)
 	}
-	for _, l := range filter(k.labels, k.saysWhat) {
+	for _, l := range filter(k.labels, func(l *label) bool { return l.isTalk && k.isNoisy || k.saysWhat(l) }) {
 		for _, own := range region {
-			if n := own.byText[l.key]; n != nil {
+			switch n := own.byText[l.key]; {
+			case n == nil:
+			case l.isTown:
+				n.town = true
+			default:
 				n.kindWord, n.class = true, plain
 			}
 		}

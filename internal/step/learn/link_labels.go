@@ -20,6 +20,8 @@ type label struct {
 	listed []listing
 	// isTown is true if it is listed, and says only which town a report is of.
 	isTown, isHouse, isRoad bool
+	// isTalk is true if it comes with every trouble, as the name of a storm or of a real town does.
+	isTalk bool
 	// uses counts its reports, and heardIn their neighbourhoods.
 	uses, heardIn int
 	commonness
@@ -58,7 +60,7 @@ func (k *linker) readLabels() {
 			case l.isTown && st.town == nil && !strings.HasPrefix(p.Text, "#"):
 				st.town = l
 				st.givesOwnTown = st.Site != nil && slices.ContainsFunc(l.listed, func(town listing) bool { return town.at.Distance(*st.Site) <= town.reachM() })
-			case !l.isTown && k.mayNameAScene(st, p, l) && !slices.Contains(st.labels, l):
+			case !l.isTown && !l.isTalk && k.mayNameAScene(st, p, l) && !slices.Contains(st.labels, l):
 				if st.labels = append(st.labels, l); l.heardIn < fewestSampled && lastIn[l] != st.in {
 					l.heardIn, lastIn[l] = l.heardIn+1, st.in
 				}
@@ -69,16 +71,20 @@ func (k *linker) readLabels() {
 
 // findLabels makes one for each name, the commonest first.
 func (k *linker) findLabels() map[string]*label {
-	byKey, following := map[string]*label{}, map[*label]*counts[feature.Kind]{}
+	// told counts the kinds that a label comes with, and following those where a listed one follows another name.
+	byKey, told, following := map[string]*label{}, map[*label]*counts[feature.Kind]{}, map[*label]*counts[feature.Kind]{}
 	for _, st := range k.statements {
 		for i, p := range st.Phrases {
 			l := byKey[p.Names[0]]
 			if l == nil {
 				l = &label{key: p.Names[0], isHouse: p.Address && !isCorner(p), isRoad: !k.isNoisy && !p.Address && k.isRoad(&name{key: p.Names[0]})}
-				byKey[l.key], k.labels = l, append(k.labels, l)
+				byKey[l.key], told[l], k.labels = l, &counts[feature.Kind]{}, append(k.labels, l)
 			}
 			if l.uses++; l.class < landmark {
 				l.class = max(l.class, k.facilities.NameClass(p))
+			}
+			if st.Kind != 0 {
+				told[l].add(st.Kind)
 			}
 			if !p.Listed {
 				continue
@@ -94,6 +100,15 @@ func (k *linker) findLabels() map[string]*label {
 	// A town may be called Pearl Landing. It follows other names, whatever the trouble.
 	for l, kinds := range following {
 		l.isTown = l.isTown || 4*kinds.total >= l.uses && len(kinds.all) >= fewestSampled
+	}
+	for l, kinds := range told {
+		if !l.isTown {
+			l.isTalk = l.class < landmark && k.beyondTroubles(kinds, 2) >= max(2*sureItems, len(k.statements)/100)
+			continue
+		}
+		l.isTalk = fairPart*k.beyondTroubles(kinds, 1) > kinds.total
+		// A marsh or a canal is as large as a town, but is what its one trouble goes by.
+		l.isTown = !k.isNoisy || l.isTalk || l.uses < solidPins || fairPart*following[l].total > l.uses
 	}
 	sortDown(k.labels, func(l *label) int64 { return int64(l.uses) })
 	return byKey

@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 )
 
@@ -20,6 +21,7 @@ type commonness struct {
 func (k *linker) measureRarity() {
 	// A region has about so many more than any reports have given yet.
 	labels, words, uses := 4000, 1000, 2000
+	var ofKind [rules.MaxKinds + 1]int
 	for _, b := range k.bundles {
 		if b.witnesses < 2 {
 			continue
@@ -30,6 +32,7 @@ func (k *linker) measureRarity() {
 		for _, w := range b.words.all {
 			w.key.places.add(b.kind)
 		}
+		ofKind[b.kind] += len(b.labels.all)
 		labels, words = labels+len(b.labels.all), words+len(b.words.all)
 	}
 	for _, st := range k.statements {
@@ -44,7 +47,14 @@ func (k *linker) measureRarity() {
 		}
 	}
 	rarity := func(c *commonness, of int) odds {
-		return min(lnRatio(of, c.places.total+1), lnRatio(uses, k.beyondTroubles(&c.kinds, 2)+1))
+		rarity := min(lnRatio(of, c.places.total+1), lnRatio(uses, k.beyondTroubles(&c.kinds, 2)+1))
+		// The words for a rare trouble, such as "crane", are rare in the region and common among that trouble's places.
+		for _, kind := range c.places.all {
+			if kind.n > 1 {
+				rarity = min(rarity, lnRatio(ofKind[kind.key]+fewLone, kind.n-1))
+			}
+		}
+		return rarity
 	}
 	for _, l := range k.labels {
 		if l.rarity = rarity(&l.commonness, labels); l.class == plain && len(l.words) == 1 {
@@ -101,14 +111,15 @@ func (k *linker) nameOdds(home *bundle, few []*statement, without *statement) (t
 // newNameOdds returns the likelihood of a label that neither home nor some earlier statements have, against that of
 // any new name. It may be a known one in other words. One scene is seldom at two landmarks, but wide ground is.
 func (k *linker) newNameOdds(home *bundle, earlier []*statement, without *statement, l *label) (fresh odds) {
-	const otherLandmark, otherOnGround, otherSort, reworded = -5 * nat / 2, -nat / 2, -2 * nat, -7 * nat / 10
+	const otherLandmark, otherOnGround, otherSort, reworded = -9 * nat / 2, -nat / 2, -2 * nat, -7 * nat / 10
 	landmarks := home.landmarks
 	if without != nil {
 		landmarks -= count(without.labels, (*label).isLandmark)
 	}
 	hasLandmark := landmarks > 0 || slices.ContainsFunc(earlier, func(st *statement) bool { return slices.ContainsFunc(st.labels, (*label).isLandmark) })
 	if l.isLandmark() && hasLandmark {
-		if fresh = otherLandmark; k.kinds.Of(home.kind).Spreads() || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
+		mayBeWide := k.kinds.Of(home.kind).Spreads() && home.witnesses < fewestSampled
+		if fresh = otherLandmark; mayBeWide || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
 			fresh = otherOnGround
 		}
 	}

@@ -115,6 +115,8 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || s.takesIn(g, p.share) || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
+		// In a noisy crowd, linking has weighed all that the reports say.
+		clear = clear || s.isNoisy && 2*len(p.share) > len(p.items)
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		two := s.areTwo(winner, p)
 		// An old closing takes nothing from an open event that has spread over its ground.
@@ -126,7 +128,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
 			apart = append(apart, p)
-		case s.apart(main, part, slight) && len(p.share) >= solidPins, two:
+		case !s.isNoisy && s.apart(main, part, slight) && len(p.share) >= solidPins, two:
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
@@ -239,7 +241,16 @@ func (d *draft) stays(s *sample, p *prior, bars *bars) bool {
 		return true
 	}
 	waits := p.unheard && (len(d.Events) < s.mostEvents() || d.known(&p.Event))
+	if p.isDeserted() {
+		return d.growOnly || waits || p.fixed || len(d.ordersOn(p.ID)) > 0
+	}
 	return d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bars.ofEvent(p).keeps(p)
+}
+
+// isDeserted reports whether p has no group, and linking has found most of its reports to be of others, or to be strays.
+func (p *prior) isDeserted() bool {
+	isAnothers := func(it *item) bool { return it.isStray || !it.loose() && it.in.isNoisy }
+	return p.heir == nil && 2*count(p.items, isAnothers) > len(p.items)
 }
 
 // revised returns p's entry as its heir shows it.

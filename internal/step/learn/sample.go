@@ -97,6 +97,8 @@ type item struct {
 	group *group
 	// drawn is true if it is among its group's others.
 	drawn bool
+	// isStray is true if it may well be of some larger event, although none is likely enough to take it.
+	isStray bool
 	// was is the catalog's event for it, if any.
 	was *prior
 	// lostBy is the event that had it by an alias that the rules have just dropped.
@@ -160,6 +162,8 @@ type name struct {
 	rarity odds
 	// district is true for the name of an area that holds unrelated events.
 	district bool
+	// town is true if all its region's reports show it to be a town's, however few of them are in its neighbourhood.
+	town bool
 	// namesakes is true if several places have it, so that a pin elsewhere is not likely to be wrong.
 	namesakes bool
 	// amongHouses is true for a building that several houses tell the way by.

@@ -57,9 +57,9 @@ func (n *name) isListedTown() bool {
 
 // namesSurroundings reports whether n says only which town or district e is in.
 func (s *sample) namesSurroundings(n *name, e *catalog.Event) bool {
-	if e.Kind == catalog.Other || !n.district && !n.isListedTown() {
+	if e.Kind == catalog.Other || !n.district && !n.town && !n.isListedTown() {
 		return false
 	}
 	there := func(it *item) bool { return it.liesIn(e.Shape) && !s.namesTown(n, it.Place) }
-	return n.district || count(thin(n.pins), there) < solidPins
+	return n.district || n.town || count(thin(n.pins), there) < solidPins
 }
