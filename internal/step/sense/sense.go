@@ -80,7 +80,7 @@ const (
 	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
 	trappedCredit = 2 * Unit
 	// An English or Spanish text is no trouble, whatever its credit, if the network's lead and the screen's score add up to less than idleBar.
-	idleBar = -3 * Unit
+	idleBar = -2 * Unit
 	// unharmedBar is the score under which a kind that befalls people is ruled out.
 	unharmedBar = -2 * Unit
 	// plainAsideBar is the lead of a trouble under which a text is plainly an aside or a dispute.
@@ -133,7 +133,7 @@ func (m *Model) Read(t *Text) Verdict {
 	native := t.Screen.IsNative()
 	v := Verdict{Foreign: foreign, Unread: !native && (unread || len(t.Own) > 0 && glossGaps*int(strange) >= len(t.Tokens)), Scores: m.Score(t)}
 	bareLead, screened := v.Scores[Trouble]-slices.Max(v.Scores[Dispute:Danger]), t.Screen[screen.Trouble]
-	idle := native && bareLead+screened < idleBar
+	idle := native && (bareLead+screened < idleBar || bareLead <= troubleBar && screened < 0)
 	dispute, aside := v.Scores[Dispute]-disputeBar, slices.Max(v.Scores[Question:Warning+1])
 	disputes := dispute > aside
 	if len(t.Tokens) <= terseTokens {
