@@ -98,7 +98,7 @@ func (k *linker) countMembers(b *bundle) {
 			if l.isHouse {
 				b.houses++
 			}
-			if l.isLandmark() {
+			if l.isOwnLandmark() {
 				b.landmarks++
 			}
 		}

@@ -44,6 +44,9 @@ func (l *listing) reachM() int64 { return max(2*l.extentM, townM) }
 
 func (l *label) isLandmark() bool { return l.class == landmark }
 
+// isOwnLandmark is false of one that says only what sort of place it is: "the school".
+func (l *label) isOwnLandmark() bool { return l.isLandmark() && len(l.words) > 0 }
+
 // usesOf counts the statements that have a label.
 func usesOf(l *label, few []*statement) int {
 	return count(few, func(st *statement) bool { return slices.Contains(st.labels, l) })

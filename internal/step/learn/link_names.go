@@ -50,8 +50,8 @@ func (k *linker) measureRarity() {
 		rarity := min(lnRatio(of, c.places.total+1), lnRatio(uses, k.beyondTroubles(&c.kinds, 2)+1))
 		// The words for a rare trouble, such as "crane", are rare in the region and common among that trouble's places.
 		for _, kind := range c.places.all {
-			if kind.n > 1 {
-				rarity = min(rarity, lnRatio(ofKind[kind.key]+fewLone, kind.n-1))
+			if kind.n >= solidPins {
+				rarity = min(rarity, lnRatio(ofKind[kind.key]+fewLone, kind.n-2))
 			}
 		}
 		return rarity
@@ -100,7 +100,7 @@ func (k *linker) nameOdds(home *bundle, few []*statement, without *statement) (t
 				total += lnRatio(2*n-1, 2*named+1) + l.rarity
 			} else {
 				different++
-				total += lnRatio(different, 2*named+1) + k.newNameOdds(home, few[:i], without, l)
+				total += lnRatio(different, 2*named+1) + k.newNameOdds(home, few[:i], without, l, l == st.labels[0])
 			}
 			named++
 		}
@@ -109,17 +109,18 @@ func (k *linker) nameOdds(home *bundle, few []*statement, without *statement) (t
 }
 
 // newNameOdds returns the likelihood of a label that neither home nor some earlier statements have, against that of
-// any new name. It may be a known one in other words. One scene is seldom at two landmarks, but wide ground is.
-func (k *linker) newNameOdds(home *bundle, earlier []*statement, without *statement, l *label) (fresh odds) {
+// any new name. It may be a known one in other words. One scene is seldom at two landmarks, but wide ground is, and
+// a report may mention a second one after its subject.
+func (k *linker) newNameOdds(home *bundle, earlier []*statement, without *statement, l *label, isSubject bool) (fresh odds) {
 	const otherLandmark, otherOnGround, otherSort, reworded = -9 * nat / 2, -nat / 2, -2 * nat, -7 * nat / 10
 	landmarks := home.landmarks
 	if without != nil {
-		landmarks -= count(without.labels, (*label).isLandmark)
+		landmarks -= count(without.labels, (*label).isOwnLandmark)
 	}
-	hasLandmark := landmarks > 0 || slices.ContainsFunc(earlier, func(st *statement) bool { return slices.ContainsFunc(st.labels, (*label).isLandmark) })
-	if l.isLandmark() && hasLandmark {
+	hasLandmark := landmarks > 0 || slices.ContainsFunc(earlier, func(st *statement) bool { return slices.ContainsFunc(st.labels, (*label).isOwnLandmark) })
+	if l.isOwnLandmark() && hasLandmark {
 		mayBeWide := k.kinds.Of(home.kind).Spreads() && home.witnesses < fewestSampled
-		if fresh = otherLandmark; mayBeWide || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
+		if fresh = otherLandmark; !isSubject || mayBeWide || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
 			fresh = otherOnGround
 		}
 	}

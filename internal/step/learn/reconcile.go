@@ -118,6 +118,8 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		// In a noisy crowd, linking has weighed all that the reports say.
 		clear = clear || s.isNoisy && 2*len(p.share) > len(p.items)
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
+		// Linking takes a few reports of another kind for misread. That is no reason to end an event that they have made.
+		isOtherTrouble := s.isNoisy && !p.Stale && s.isOfUnrelatedKind(part, &winner.Event)
 		two := s.areTwo(winner, p)
 		// An old closing takes nothing from an open event that has spread over its ground.
 		// Nor does an event that has its reports only by an alias.
@@ -128,10 +130,10 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
 			apart = append(apart, p)
-		case !s.isNoisy && s.apart(main, part, slight) && len(p.share) >= solidPins, two:
+		case (!s.isNoisy || isOtherTrouble) && s.apart(main, part, slight) && len(p.share) >= solidPins, two, isOtherTrouble && len(p.share) >= cutPins:
 			g.giveUp(part)
 			p.heir = part
-		case !clear || !d.mayLose(p) || !d.mayLose(winner):
+		case !clear || isOtherTrouble || !d.mayLose(p) || !d.mayLose(winner):
 		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bars.of(part).ranks(part) && (4*part.mass < main.mass || part.size() < solidPins):
 			// A merge would change little on the board. The part may fade first.
 		default:
@@ -142,6 +144,12 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	if d.announceMerge(merged, winner.ID); len(apart) > 1 {
 		d.shareOut(s, apart)
 	}
+}
+
+// isOfUnrelatedKind reports whether most of g's reports surely tell of its kind, and that has nothing to do with e's.
+func (s *sample) isOfUnrelatedKind(g *group, e *catalog.Event) bool {
+	kind := s.kinds.Number(e.Kind)
+	return kind != 0 && g.kind != 0 && !s.akin(kind, g.kind) && !slices.Contains(e.Main, s.kinds.Of(g.kind).Name) && s.surelyLacks(g, kind)
 }
 
 // takesIn reports whether g has grown over some of its items, so that however few they are, they are no event of their own.
