@@ -60,7 +60,7 @@ func (r *run) takeDistrictSample() error {
 	if strides == "" {
 		return nil
 	}
-	scheme, err := r.State.Scheme(r.Rules)
+	scheme, err := r.stateScheme()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -25,7 +26,7 @@ func (r *run) takeNamingSample() ([]learn.Evidence, error) {
 	if late || r.evidence.stride == 1 || len(r.State.Catalog.Events) == 0 {
 		return nil, nil
 	}
-	scheme, err := r.State.Scheme(r.Rules)
+	scheme, err := r.stateScheme()
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +47,9 @@ func (r *run) takeNamingSample() ([]learn.Evidence, error) {
 func (r *run) namingStride(scheme *tally.Scheme) uint64 {
 	var mass uint64
 	pinned := 0
-	for i := range r.evidence.items {
+	for i, isUnexplained := range parallel.Map(r.evidence.items, func(item learn.Evidence) bool { return scheme.Unexplained(&item.Features, item.Site) }) {
 		item := &r.evidence.items[i]
-		if scheme.Unexplained(&item.Features, item.Site) {
+		if isUnexplained {
 			mass += item.Weight
 		}
 		if catalog.Precise(&item.Features, r.Rules.Settings.SceneM) {

@@ -126,6 +126,8 @@ type run struct {
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
 	schemeOf  schemeParts
+	// ofState is the state's own scheme, or nil until that is needed.
+	ofState *tally.Scheme
 	// words is the vocabulary of the rules, and vocabulary its version.
 	words      *rules.Vocabulary
 	vocabulary string
@@ -186,7 +188,7 @@ func Learn(in Input, source Source) (*State, error) {
 	}
 	// After another Learn, the state's catalog is no longer the latest ranking's.
 	if r.State.Learned <= r.State.Epoch {
-		if err := r.noteLastRanking(r.State.Scheme); err != nil {
+		if err := r.noteLastRanking(func(*rules.Rules) (*tally.Scheme, error) { return r.stateScheme() }); err != nil {
 			return nil, err
 		}
 	}
@@ -370,6 +372,18 @@ func (r *run) rebuildScheme() (err error) {
 	}
 	r.evidence.match(r.catalog, r.scheme)
 	return nil
+}
+
+// stateScheme returns the scheme of the state's catalog, which cloudlets hold already.
+func (r *run) stateScheme() (_ *tally.Scheme, err error) {
+	switch {
+	case r.ofState != nil:
+	case r.schemeOf == schemeParts{r.State.Catalog, 0} && len(r.State.Divided) == 0 && r.filter == nil:
+		r.ofState = r.scheme
+	default:
+		r.ofState, err = r.State.Scheme(r.Rules)
+	}
+	return r.ofState, err
 }
 
 // schemeParts tells one scheme of a step from another. Its divided guards only ever grow.

@@ -8,6 +8,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 )
 
 // Matcher decides which event of a view a report belongs to. It is safe for
@@ -77,8 +78,8 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
 		number: matchers.Add(1), sceneM: r.Settings.SceneM,
 		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
-		named: map[string][]bearer{}, spellings: Spellings{}, facilities: NewFacilities(r),
-		centres: map[geo.Point]bool{}, placeholders: map[geo.Point]bool{},
+		facilities: NewFacilities(r),
+		centres:    map[geo.Point]bool{}, placeholders: map[geo.Point]bool{},
 	}
 	for _, p := range v.Placeholders {
 		m.placeholders[p] = true
@@ -93,6 +94,17 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		}
 	}
 	m.flatten(v)
+	parallel.Do(m.indexSpellings, m.indexNames, func() { m.indexPlaces(kinds) })
+	m.entries = map[ID]int32{}
+	for i := 0; i < len(m.events) && len(v.Borders)+len(v.Closings) > 0; i++ {
+		m.entries[m.events[i].ID] = int32(i)
+	}
+	m.indexBorders(v.Borders, m.entries)
+	m.indexClosings(v.Closings)
+	return m
+}
+
+func (m *Matcher) indexPlaces(kinds *Kinds) {
 	for i, e := range m.events {
 		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, CoversGround(e.Shape, m.sceneM))
 		if e.Reach.NearKm > 0 {
@@ -106,21 +118,30 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 				}
 			}
 		}
+	}
+}
+
+func (m *Matcher) indexNames() {
+	m.named = make(map[string][]bearer, len(m.events))
+	for i, e := range m.events {
 		for _, n := range e.Names {
-			if m.named[n.Key] == nil {
-				m.spellings.Add(n.Key)
-			}
 			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Around, n.Shared, n.Rarity})
 		}
 	}
 	m.indexWords()
-	m.entries = map[ID]int32{}
-	for i := 0; i < len(m.events) && len(v.Borders)+len(v.Closings) > 0; i++ {
-		m.entries[m.events[i].ID] = int32(i)
+}
+
+func (m *Matcher) indexSpellings() {
+	known := make(map[string]bool, len(m.events))
+	m.spellings = make(Spellings, 4*len(m.events))
+	for _, e := range m.events {
+		for _, n := range e.Names {
+			if !known[n.Key] {
+				known[n.Key] = true
+				m.spellings.Add(n.Key)
+			}
+		}
 	}
-	m.indexBorders(v.Borders, m.entries)
-	m.indexClosings(v.Closings)
-	return m
 }
 
 func (m *Matcher) flatten(v *View) {

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 )
 
 // label is a name as a whole region uses it, with its misspellings folded in.
@@ -16,7 +17,8 @@ type label struct {
 	words []*word
 	sort  string
 	class catalog.NameClass
-	// listed holds the places of that name.
+	// listed holds the places of that name, and phrase is the one that gave them, or nil.
+	phrase *feature.Phrase
 	listed []listing
 	// isTown is true if it is listed, and says only which town a report is of.
 	isTown, isHouse, isRoad bool
@@ -24,6 +26,9 @@ type label struct {
 	isTalk bool
 	// uses counts its reports, and heardIn their neighbourhoods.
 	uses, heardIn int
+	lastIn        *sample
+	// told counts the kinds that it comes with, and following those where it is listed and follows another name.
+	told, following counts[feature.Kind]
 	commonness
 }
 
@@ -56,17 +61,22 @@ func usesOf(l *label, few []*statement) int {
 func (k *linker) readLabels() {
 	byKey := k.findLabels()
 	k.foldLabels(byKey)
-	lastIn := map[*label]*sample{}
-	for _, st := range k.statements {
+	parallel.Map(k.statements, func(st *statement) bool {
 		for _, p := range st.Phrases {
 			switch l := byKey[p.Names[0]]; {
 			case l.isTown && st.town == nil && !strings.HasPrefix(p.Text, "#"):
 				st.town = l
 				st.givesOwnTown = st.Site != nil && slices.ContainsFunc(l.listed, func(town listing) bool { return town.at.Distance(*st.Site) <= town.reachM() })
 			case !l.isTown && !l.isTalk && k.mayNameAScene(st, p, l) && !slices.Contains(st.labels, l):
-				if st.labels = append(st.labels, l); l.heardIn < fewestSampled && lastIn[l] != st.in {
-					l.heardIn, lastIn[l] = l.heardIn+1, st.in
-				}
+				st.labels = append(st.labels, l)
+			}
+		}
+		return true
+	})
+	for _, st := range k.statements {
+		for _, l := range st.labels {
+			if l.heardIn < fewestSampled && l.lastIn != st.in {
+				l.heardIn, l.lastIn = l.heardIn+1, st.in
 			}
 		}
 	}
@@ -74,47 +84,53 @@ func (k *linker) readLabels() {
 
 // findLabels makes one for each name, the commonest first.
 func (k *linker) findLabels() map[string]*label {
-	// told counts the kinds that a label comes with, and following those where a listed one follows another name.
-	byKey, told, following := map[string]*label{}, map[*label]*counts[feature.Kind]{}, map[*label]*counts[feature.Kind]{}
+	byKey := map[string]*label{}
 	for _, st := range k.statements {
 		for i, p := range st.Phrases {
 			l := byKey[p.Names[0]]
 			if l == nil {
 				l = &label{key: p.Names[0], isHouse: p.Address && !isCorner(p), isRoad: !k.isNoisy && !p.Address && k.isRoad(&name{key: p.Names[0]})}
-				byKey[l.key], told[l], k.labels = l, &counts[feature.Kind]{}, append(k.labels, l)
+				byKey[l.key], k.labels = l, append(k.labels, l)
 			}
 			if l.uses++; l.class < landmark {
 				l.class = max(l.class, k.facilities.NameClass(p))
 			}
 			if st.Kind != 0 {
-				told[l].add(st.Kind)
+				l.told.add(st.Kind)
 			}
 			if !p.Listed {
 				continue
 			}
-			if places := catalog.Listed(p); len(places) > len(l.listed) {
-				l.listed, l.isTown, following[l] = k.listingsOf(places), k.isTown(p), cmp.Or(following[l], &counts[feature.Kind]{})
+			if l.phrase == nil || len(p.Namesakes) > len(l.phrase.Namesakes) {
+				l.phrase = p
 			}
-			if i > 0 && following[l] != nil && !strings.HasPrefix(p.Text, "#") && !slices.Contains(p.Names, st.Phrases[0].Names[0]) {
-				following[l].add(st.Kind)
+			if i > 0 && !strings.HasPrefix(p.Text, "#") && !slices.Contains(p.Names, st.Phrases[0].Names[0]) {
+				l.following.add(st.Kind)
 			}
 		}
 	}
-	// A town may be called Pearl Landing. It follows other names, whatever the trouble.
-	for l, kinds := range following {
-		l.isTown = l.isTown || 4*kinds.total >= l.uses && len(kinds.all) >= fewestSampled
-	}
-	for l, kinds := range told {
-		if !l.isTown {
-			l.isTalk = l.class < landmark && k.beyondTroubles(kinds, 2) >= max(2*sureItems, len(k.statements)/100)
-			continue
-		}
-		l.isTalk = fairPart*k.beyondTroubles(kinds, 1) > kinds.total
-		// A marsh or a canal is as large as a town, but is what its one trouble goes by.
-		l.isTown = !k.isNoisy || l.isTalk || l.uses < solidPins || fairPart*following[l].total > l.uses
-	}
+	parallel.Map(k.labels, func(l *label) bool {
+		k.judgeLabel(l)
+		return true
+	})
 	sortDown(k.labels, func(l *label) int64 { return int64(l.uses) })
 	return byKey
+}
+
+// judgeLabel finds a label's listed places, and whether it is a town's or common talk.
+func (k *linker) judgeLabel(l *label) {
+	if l.phrase != nil {
+		// A town may be called Pearl Landing. It follows other names, whatever the trouble.
+		followsAnything := 4*l.following.total >= l.uses && len(l.following.all) >= fewestSampled
+		l.listed, l.isTown = k.listingsOf(catalog.Listed(l.phrase)), k.isTown(l.phrase) || followsAnything
+	}
+	if !l.isTown {
+		l.isTalk = l.class < landmark && k.beyondTroubles(&l.told, 2) >= max(2*sureItems, len(k.statements)/100)
+		return
+	}
+	l.isTalk = fairPart*k.beyondTroubles(&l.told, 1) > l.told.total
+	// A marsh or a canal is as large as a town, but is what its one trouble goes by.
+	l.isTown = !k.isNoisy || l.isTalk || l.uses < solidPins || fairPart*l.following.total > l.uses
 }
 
 func (k *linker) listingsOf(places []*feature.Phrase) (listed []listing) {

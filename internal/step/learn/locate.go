@@ -75,14 +75,15 @@ func (s *sample) findWitnesses() {
 // So no edge cuts an event's ground.
 func (s *sample) joinAcrossEdges(all []*placing) {
 	pins := filter(all, func(p *placing) bool { return p.pinned })
-	for _, same := range partition(pins, func(p *placing) feature.Kind { return p.Kind }) {
-		for _, ground := range areas(same, func(p *placing) cell { return cellOf(p.Place, widestGroupScenes*s.sceneM) }) {
+	kinds := partition(pins, func(p *placing) feature.Kind { return p.Kind })
+	parallel.Each(len(kinds), func(i int) {
+		for _, ground := range areas(kinds[i], func(p *placing) cell { return cellOf(p.Place, widestGroupScenes*s.sceneM) }) {
 			fullest := fullestFirst(ground, func(p *placing) int { return p.in })[0][0].in
 			for _, p := range ground {
 				p.in = fullest
 			}
 		}
-	}
+	})
 }
 
 // sendToTroubledTowns overrules the pins that give a far listed town as their scene, if several senders in that town

@@ -43,3 +43,18 @@ func (d *draft) keepFromNamesakes(s *sample, priors, next []*prior, taken [][]*i
 	}
 	return needed
 }
+
+// withOwnItems extends taken by some more entries, each of which takes its own group.
+func withOwnItems(taken [][]*item, more []*prior) [][]*item {
+	isTheirs := map[*group]bool{}
+	for _, p := range more {
+		isTheirs[p.heir] = true
+	}
+	for i := range taken {
+		taken[i] = slices.DeleteFunc(taken[i], func(it *item) bool { return isTheirs[it.group] })
+	}
+	for _, p := range more {
+		taken = append(taken, p.heir.members())
+	}
+	return taken
+}

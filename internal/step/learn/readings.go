@@ -39,7 +39,7 @@ type readings struct {
 	words    *rules.Vocabulary
 }
 
-func newReadings(in Input, items []*item) *readings {
+func newReadings(in Input, items []*Evidence) *readings {
 	x := &readings{byKey: map[string]*reading{}, byWritten: map[string][]*reading{}, unlisted: map[string][]string{}, words: in.Rules.Vocabulary()}
 	for _, it := range items {
 		var vocabulary string

@@ -53,7 +53,7 @@ func (d *draft) reconcile(s *sample) {
 			d.inEachNeighbourhood(s, needed, revise)
 			d.noteLocal(needed, bars)
 			priors, next = append(priors, filter(needed, func(p *prior) bool { return p.ID == 0 })...), append(next, needed...)
-			taken = s.match(d.entriesOf(next), s.items)
+			taken = withOwnItems(taken, needed)
 		}
 		d.addRareNames(s, next, taken, bars)
 		d.addNearby(s, next, taken)

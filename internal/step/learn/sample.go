@@ -192,12 +192,19 @@ func judgePins(in Input) *sample {
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.regionItems = len(s.items)
-	s.trustDistantPins()
-	s.doubtShelterPins()
-	s.trustPiles()
-	s.dropPlaceholders(in.placeholders)
-	s.readings = newReadings(in, s.items)
-	s.standIn = s.readings.standIns()
+	var said []*Evidence
+	for _, it := range s.items {
+		said = append(said, it.Evidence)
+	}
+	parallel.Do(func() {
+		s.trustDistantPins()
+		s.doubtShelterPins()
+		s.trustPiles()
+		s.dropPlaceholders(in.placeholders)
+	}, func() {
+		s.readings = newReadings(in, said)
+		s.standIn = s.readings.standIns()
+	})
 	return s
 }
 

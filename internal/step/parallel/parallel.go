@@ -50,3 +50,6 @@ func Each(n int, f func(int)) {
 		panic(*err)
 	}
 }
+
+// Do runs some tasks, as Each does.
+func Do(tasks ...func()) { Each(len(tasks), func(i int) { tasks[i]() }) }
