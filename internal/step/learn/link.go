@@ -53,6 +53,8 @@ type linker struct {
 	local, afar habits
 	// kindShares holds the logarithm of each kind's part of all events.
 	kindShares [rules.MaxKinds + 1]odds
+	// otherLandmark is the odds that a new name for one scene is a second landmark.
+	otherLandmark odds
 	// hasFled is true if most reports of the events with witnesses come from afar.
 	hasFled bool
 	homes
@@ -76,6 +78,7 @@ func link(region []*sample) {
 	k.sumUp()
 	k.measureRarity()
 	k.measureKinds()
+	k.measureOtherLandmarks()
 	for margin := sureGain; margin > 0; margin -= 3 * nat / 2 {
 		if margin > nat {
 			k.indexHomes()
@@ -213,7 +216,7 @@ func (k *linker) bestHome(b *bundle) offer {
 		return best
 	}
 	alone := k.asEvent(b.few, b.kind, b.placeOdds)
-	for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return k.mayBePart(home, b) }) {
+	for _, home := range k.homesFor(b.few, b.kind, b.venues, func(home *bundle) bool { return k.mayJoin(home, b) }) {
 		if gain := k.gain(home, b, alone); gain > best.gain {
 			best = offer{home, gain, len(home.members)}
 		}

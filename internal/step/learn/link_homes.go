@@ -135,6 +135,14 @@ func (st *statement) suitedKinds() feature.KindSet {
 // settledPins is how many pins let the mixture alone judge whether a group is a part of its neighbour.
 const settledPins = 16
 
+// mayJoin reports whether b may be a part of home at all. A slight bundle with a new name needs no link in a noisy crowd.
+func (k *linker) mayJoin(home, b *bundle) bool {
+	return k.mayBePart(home, b) && (!k.isNoisy || b.isSlight() && b.labels.total > 0 || k.areLinked(home, b))
+}
+
+// isSlight reports whether b has a few reports, which stand for no others.
+func (b *bundle) isSlight() bool { return len(b.members) <= solidPins && b.few[0].certain() }
+
 // mayBePart reports whether nothing shows b to be another event than home's.
 func (k *linker) mayBePart(home, b *bundle) bool {
 	if home.rank <= b.rank {
@@ -186,6 +194,32 @@ func (k *linker) mayLeaveFor(home *bundle, few []*statement) bool {
 func (k *linker) groundConnects(a, b *bundle) bool {
 	x, y := a.venues[0], b.venues[0]
 	return x.at.Distance(y.at) <= areaScenes*k.sceneM+2*geo.Sqrt(x.variance)+2*geo.Sqrt(y.variance)
+}
+
+// areLinked reports whether a fair share of b's reports have one of home's names, or a pin on its ground.
+func (k *linker) areLinked(home, b *bundle) bool {
+	if b.witnesses > 0 && k.groundConnects(home, b) {
+		return true
+	}
+	links, some := 0, evenly(b.members, mostJudged)
+	for _, l := range b.labels.all {
+		lacksAWord := slices.ContainsFunc(l.key.words, func(w *word) bool { return home.words.of(w) == 0 })
+		if (home.goesBy(l.key) || len(l.key.words) > 0 && !lacksAWord) && !isCommonAround(home, l.key) {
+			links += l.n
+		}
+	}
+	if at := &home.venues[0]; at.isScene() {
+		links += count(some, func(st *statement) bool { return k.isWitness(st, at, home.ground) }) * len(b.members) / len(some)
+	}
+	return 8*links >= len(b.members)
+}
+
+// isCommonAround reports whether several other scenes in home's town go by a label about as much as it does.
+func isCommonAround(home *bundle, l *label) bool {
+	return l.places.total > 2 && count(l.bundles, func(other bearer) bool {
+		return other.bundle != home && other.into == nil && other.witnesses > 1 && 3*other.labels.of(l) > home.labels.of(l) &&
+			other.venues[0].at.DistanceSquared(home.venues[0].at) <= square(2*townM)
+	}) > 1
 }
 
 // tellFromAfar reports whether a few statements give home's name or town from elsewhere, and something shows that they

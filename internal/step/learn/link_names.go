@@ -66,6 +66,28 @@ func (k *linker) measureRarity() {
 	}
 }
 
+// measureOtherLandmarks finds how many of the further names that witnesses give a compact scene are landmarks.
+// Some crowds' nicknames sound like those, and others' never do.
+func (k *linker) measureOtherLandmarks() {
+	// The usual share counts as so many names.
+	landmarks, names := 2, 24
+	for _, b := range k.bundles {
+		main := b.anchorLabels.commonest((*label).isOwnLandmark)
+		if main == nil || b.witnesses < cutPins || b.ground != nil {
+			continue
+		}
+		for _, l := range b.anchorLabels.all {
+			if slices.ContainsFunc(l.key.words, func(w *word) bool { return slices.Contains(main.words, w) }) {
+				continue
+			}
+			if names++; l.key.isOwnLandmark() && l.n > 1 {
+				landmarks++
+			}
+		}
+	}
+	k.otherLandmark = min(lnRatio(landmarks, names), -2*nat)
+}
+
 // beyondTroubles counts those of some kinds that so many troubles do not explain.
 func (k *linker) beyondTroubles(kinds *counts[feature.Kind], troubles int) (n int) {
 	var explained feature.KindSet
@@ -112,7 +134,7 @@ func (k *linker) nameOdds(home *bundle, few []*statement, without *statement) (t
 // any new name. It may be a known one in other words. One scene is seldom at two landmarks, but wide ground is, and
 // a report may mention a second one after its subject.
 func (k *linker) newNameOdds(home *bundle, earlier []*statement, without *statement, l *label, isSubject bool) (fresh odds) {
-	const otherLandmark, otherOnGround, otherSort, reworded = -9 * nat / 2, -nat / 2, -2 * nat, -7 * nat / 10
+	const otherOnGround, otherSort, reworded = -nat / 2, -2 * nat, -7 * nat / 10
 	landmarks := home.landmarks
 	if without != nil {
 		landmarks -= count(without.labels, (*label).isOwnLandmark)
@@ -120,7 +142,7 @@ func (k *linker) newNameOdds(home *bundle, earlier []*statement, without *statem
 	hasLandmark := landmarks > 0 || slices.ContainsFunc(earlier, func(st *statement) bool { return slices.ContainsFunc(st.labels, (*label).isOwnLandmark) })
 	if l.isOwnLandmark() && hasLandmark {
 		mayBeWide := k.kinds.Of(home.kind).Spreads() && home.witnesses < fewestSampled
-		if fresh = otherLandmark; !isSubject || mayBeWide || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
+		if fresh = k.otherLandmark; !isSubject || mayBeWide || len(home.venues) > 0 && home.venues[0].variance > square(k.sceneM) {
 			fresh = otherOnGround
 		}
 	}
