@@ -9,12 +9,11 @@ import (
 )
 
 // A relative in another town sends that town's pin. One report seldom shows it, but all
-// that give one name do: their cloudlets, or their other pins, agree on where the place is.
+// that give one name do: their other pins agree on where the place is.
 
 // unpinAfar takes away the pins that lie far from where others agree that their name belongs.
 func (s *sample) unpinAfar() {
 	crowd := census{}
-	s.relatives = census{}
 	for _, it := range filter(s.items, showsTown) {
 		crowd[censusKey{quarterCell(it), anyKind}]++
 	}
@@ -22,7 +21,7 @@ func (s *sample) unpinAfar() {
 		if n.class == plain {
 			continue
 		}
-		for _, it := range slices.Concat(s.farFromCloudlets(n), s.farFromTown(n, crowd), s.farFromListedTown(n)) {
+		for _, it := range s.farFromTown(n, crowd) {
 			if showsTown(it) && !it.Meant {
 				it.takeAsHearsay()
 			}
@@ -33,60 +32,6 @@ func (s *sample) unpinAfar() {
 
 func (it *item) sentNear(p geo.Point) bool {
 	return it.Site != nil && it.Site.Distance(p) <= catalog.AfarM
-}
-
-// farFromCloudlets returns those of n's pins that nothing bears out, if most of its reports come from another town. People
-// also walk far to a cloudlet. So a report must place the name in that town, or several such pins contradict each other.
-func (s *sample) farFromCloudlets(n *name) []*item {
-	remote := filter(n.pins, func(it *item) bool { return it.Site != nil && !it.sentNear(it.Place) })
-	if len(remote) == 0 || n.district {
-		return nil
-	}
-	users := thin(n.items)
-	home := *middleSite(append(remote[:1:1], users...))
-	atHome := func(it *item) bool {
-		return (showsTown(it) || it.Source == feature.Gazetteer) && it.Place.Distance(home) <= catalog.AfarM
-	}
-	if 2*count(users, func(it *item) bool { return it.sentNear(home) || atHome(it) }) <= len(users) {
-		return nil
-	}
-	// Where few have a pin, a sample of all users may hold none from a scene.
-	witnesses := slices.Concat(users, thin(n.pins))
-	lone := filter(remote, func(it *item) bool {
-		bearsOut := func(other *item) bool {
-			return other.Reporter != it.Reporter && other.pinned && other.Place.Distance(it.Place) <= areaScenes*s.sceneM
-		}
-		return !atHome(it) && !slices.ContainsFunc(witnesses, bearsOut)
-	})
-	return filter(lone, func(it *item) bool {
-		contradicts := func(other *item) bool { return other.Reporter != it.Reporter && s.akin(it.Kind, other.Kind) }
-		// Many towns have one address, and who is in danger pins their own scene.
-		if it.SenderAtStake() || it.addressFor(n) != nil && len(users) < fewestSampled {
-			return false
-		}
-		return slices.ContainsFunc(users, func(other *item) bool { return atHome(other) && contradicts(other) }) || count(lone, contradicts) >= solidPins
-	})
-}
-
-// farFromListedTown returns the far pins that give a listed town as their scene, if several senders in that town tell of the same trouble.
-func (s *sample) farFromListedTown(n *name) []*item {
-	givesTown := func(it *item) bool {
-		return it.uses[0].name == n && it.uses[0].townLike() && it.uses[0].phrase.ExtentM > 0 && it.Kind != 0
-	}
-	inTown := func(it *item) bool { return it.Place.Distance(it.uses[0].phrase.At) <= regionM }
-	far := filter(n.pins, func(it *item) bool { return givesTown(it) && !inTown(it) && !it.SenderAtStake() })
-	if len(far) == 0 {
-		return nil
-	}
-	locals := thin(filter(n.items, func(it *item) bool { return givesTown(it) && inTown(it) && it.sentNear(it.uses[0].phrase.At) }))
-	pins := filter(locals, isPinned)
-	if 2*count(pins, func(it *item) bool { return it.Place.Distance(it.uses[0].phrase.At) <= 2*s.sceneM }) > len(pins) {
-		return nil // It is one building, perhaps of a chain.
-	}
-	return filter(far, func(it *item) bool {
-		senders, _ := votes(filter(locals, func(local *item) bool { return local.Kind == it.Kind }))
-		return senders >= solidPins
-	})
 }
 
 // regionM is how far from its middle the largest town reaches.
@@ -125,14 +70,8 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
 	case agreed:
 		n.agreed = &catalog.Disc{Centre: at.centre, RadiusM: quantile(home, 80, func(it *item) int64 { return at.centre.Distance(it.Place) })}
-		far := filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
-		for _, it := range far {
-			s.relatives[censusKey{quarterCell(it), anyKind}]++
-		}
-		return far
+		return filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
 	case len(users)-len(pins) >= solidPins && !isHeardThere:
-		return pins
-	case s.amongRelatives(best, crowd):
 		return pins
 	}
 	return nil
@@ -162,12 +101,6 @@ func (s *sample) givesAsTown(it *item, n *name) bool {
 
 func (s *sample) befallsMany(kind feature.Kind) bool {
 	return (s.isNeed(kind) || s.kinds.Of(kind).Spreads()) && !s.kinds.Of(kind).Person()
-}
-
-// amongRelatives reports whether many of the pins around an item's have been found to be far from their towns.
-func (s *sample) amongRelatives(it *item, crowd census) bool {
-	far := s.relatives.around(quarterCell(it), anyKind)
-	return far >= solidPins && 4*far >= crowd.around(quarterCell(it), anyKind)
 }
 
 // showsTown reports whether it has a pin that is good enough to tell towns apart.

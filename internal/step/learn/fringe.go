@@ -6,7 +6,7 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// Some of any event's reports are misread, or have a wrong pin, or come to a far cloudlet. The heavier the event, the
+// Some of any event's reports are misread, or have a wrong pin. The heavier the event, the
 // more of them look alike, and they then make a group. Such a fringe would get an ID, take reports and be merged back.
 
 // fringes holds the groups that lighter ones may be fringes of, by their names and by their scenes.
@@ -17,12 +17,11 @@ type fringes struct {
 }
 
 // A fringe is at least so many times lighter than its event, if it has its kind, a doubtful one or another.
-// Wrong pins and far cloudlets each make it lighter again.
+// Wrong pins make it lighter again.
 const akinFringe, doubtfulFringe, otherFringe, strayFringe = 2, 4, 12, 2
 
 // takeFringes gives each fringe to its event.
 func (s *sample) takeFringes() {
-	s.fromAfar = s.tellsFromAfar()
 	homes := fringes{s, map[*name][]*group{}, newGrid[*group](areaScenes * s.sceneM)}
 	for _, g := range remaining(s.groups) {
 		if home := homes.of(g); home != nil {
@@ -120,10 +119,7 @@ func (s fringes) fringeOdds(h, g *group) odds {
 		return never // a neighbour
 	}
 	if site := middleSite(g.members()); site != nil && site.Distance(*at) > catalog.AfarM && 2*len(away) >= len(pins) {
-		if !s.fromAfar {
-			return never
-		}
-		total -= ln(strayFringe)
+		return never // Linking judges what is told from afar.
 	}
 	return total
 }
@@ -153,15 +149,4 @@ func (s *sample) standTogether(pins []*item) bool {
 		fixes := filter(scene, func(it *item) bool { return !catalog.AtShelter(&it.Features, it.Site, s.sceneM) })
 		return 2*len(fixes) > len(pins) && len(piles(fixes)) > 1
 	})
-}
-
-// tellsFromAfar reports whether a fair share of this crowd tell of events at the cloudlets of other towns.
-func (s *sample) tellsFromAfar() bool {
-	told, far, events := 0, 0, 0
-	for _, g := range filter(s.groups, func(g *group) bool { return len(g.pins) >= solidPins && g.area == nil }) {
-		members := evenly(g.members(), mostJudged)
-		n := count(members, func(it *item) bool { return it.Site != nil && !it.sentNear(g.extent().centre) })
-		told, far, events = told+len(members), far+n, events+min(n, 1)
-	}
-	return far >= cutPins && 20*far >= told && events >= solidPins
 }

@@ -39,7 +39,7 @@ func findGroups(in Input, cluster method) *sample {
 	return s
 }
 
-// foundGroups makes a neighbourhood's groups of pins, and then those of names and rough places.
+// groupPinned makes a neighbourhood's groups of pins.
 func (s *sample) groupPinned(cluster method) {
 	groups := s.partFarFlung(s.groupPins(cluster))
 	s.findNamesakes(groups)
@@ -65,12 +65,9 @@ func (s *sample) groupTheRest() {
 	s.joinTownPoints()
 	s.adoptStrays()
 	s.groups = remaining(s.groups)
-	s.sendHome()
 	s.admit(s.groupByDistrict())
 	s.takeFringes()
 	s.partNeighbours()
-	s.dropStrays()
-	s.keepTowns()
 }
 
 // finishGroups follows linking.
@@ -78,7 +75,6 @@ func (s *sample) finishGroups() {
 	if s.forgetDeparted(); s.isNoisy {
 		s.admit(s.groupByDistrict())
 		s.takeFringes()
-		s.keepTowns()
 	}
 	s.scoreGroups()
 }

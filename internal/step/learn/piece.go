@@ -35,13 +35,6 @@ const mostJudged = 24
 // whole returns the odds of p as one event.
 func (p *piece) whole() odds { return p.rivals + sizing(int64(len(p.items))) + p.odds }
 
-func (p *piece) members() (all []*item) {
-	for _, g := range p.groups {
-		all = append(all, g.members()...)
-	}
-	return all
-}
-
 func (p *piece) root() *piece {
 	for p.into != nil {
 		p = p.into
@@ -53,7 +46,6 @@ func (p *piece) root() *piece {
 // of a wide event's reports may show it, so it joins on past the point of doubt, and then keeps the best division.
 func (s *sample) pieceTogether() {
 	const mostDoubt = -3 * nat
-	s.fromAfar = s.tellsFromAfar()
 	pieces := s.findPieces()
 	offersTo := func(p *piece) (offers []*piece) {
 		for _, other := range p.links {
@@ -228,9 +220,6 @@ func (s *sample) heldApart(a, b *piece) bool {
 			}
 		}
 	}
-	if s.areToldInTwoTowns(a, b) {
-		return true
-	}
 	housed := func(p *piece) bool { return 2*count(p.items, (*item).hasAddress) > len(p.items) }
 	atBuilding := func(p *piece) bool {
 		return 3*count(p.items, func(it *item) bool { return slices.ContainsFunc(it.uses, s.isOwnPlace) }) > 2*len(p.items)
@@ -241,19 +230,6 @@ func (s *sample) heldApart(a, b *piece) bool {
 		return !slices.ContainsFunc(shared, func(n *name) bool { return n.items[0].addressFor(n) != nil })
 	}
 	return len(shared) == 0 && atBuilding(a) && atBuilding(b)
-}
-
-// areToldInTwoTowns reports whether only their cloudlets place two pieces, and several tell of each in a town of its own.
-// One or two may be relatives, and so may more in a crowd that is seen to tell from afar, or who say which town they mean.
-func (s *sample) areToldInTwoTowns(a, b *piece) bool {
-	if min(a.reports, b.reports) < solidPins || s.fromAfar || slices.ContainsFunc(slices.Concat(a.items, b.items), showsPlace) {
-		return false
-	}
-	if given := s.givenTown(b.items); given != nil && given == s.givenTown(a.members()) {
-		return false
-	}
-	town := middleSite(b.items)
-	return town != nil && !slices.ContainsFunc(a.items, func(it *item) bool { return it.Site == nil || it.sentNear(*town) })
 }
 
 // settlePiece makes groups of p's likeliest division, and returns those that are new.

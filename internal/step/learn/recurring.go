@@ -15,7 +15,6 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 			here, away, together := s.spreadOf(n, e.Shape)
 			// In a sample, each light place of the same name has about one pin. So pins that lie apart count too.
 			tooMany := away >= solidPins && 3*away >= here && !n.pins[0].certain() && !s.wideShape(e.Shape)
-			tooMany = tooMany || here > 0 && s.isCommonerAfar(n, e.Shape)
 			switch {
 			case s.toldFromHome(n):
 				e.Names[i].Recurs = false // a pin elsewhere is only its sender's
@@ -27,13 +26,6 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 			}
 		}
 	}
-}
-
-// isCommonerAfar reports whether n has a fair weight of pins in other towns. Those may be sampled far more thinly than a shape's own.
-func (s *sample) isCommonerAfar(n *name, shape []catalog.Disc) bool {
-	pins := thin(n.pins)
-	afar := filter(pins, func(it *item) bool { return !it.certain() && it.Place.Distance(shape[0].Centre) > catalog.AfarM })
-	return len(afar) > 1 && 3*massOf(afar) >= held(shape, pins) && !s.wideShape(shape)
 }
 
 // holdsMore reports whether n is of a town or a road in which e is only one scene. A large sample shows that by its pins.

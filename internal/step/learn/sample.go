@@ -29,8 +29,6 @@ type sample struct {
 	sceneM, noiseM int64
 	// precisionM is the error that the usual pin states.
 	precisionM int64
-	// fromAfar is true if this crowd often tells of events at the cloudlets of other towns.
-	fromAfar bool
 	// wrongPins is the odds that a pin is not at its scene.
 	wrongPins odds
 	// isNoisy is true if many events of its region have such pins.
@@ -44,8 +42,6 @@ type sample struct {
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
 	placeholders            []geo.Point
-	// relatives counts the pins that were far from the places that they name.
-	relatives census
 	// spots holds the pins in small heaps, for measuring density.
 	spots       []*spot
 	spotsOfKind [rules.MaxKinds + 1]*grid[*spot]

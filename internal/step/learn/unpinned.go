@@ -28,23 +28,18 @@ func middleSite(items []*item) *geo.Point {
 	return new(median(items, func(it *item) geo.Point { return *it.Site }))
 }
 
-// groupByName groups the loose items that have a name but no precise pin, town by town unless people have fled.
+// groupByName groups the loose items that have a name but no precise pin, town by town.
 func (s *sample) groupByName() []*group {
 	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned })
 	s.findDistricts()
-	fled := s.fled()
 	var groups []*group
 	for _, named := range partition(loose, s.leadName) {
 		lead := s.leadName(named[0])
 		if lead == nil {
 			continue
 		}
-		towns := [][]*item{named}
-		if !fled {
-			towns = byTown(named)
-		}
 		var places [][]*item
-		for _, town := range towns {
+		for _, town := range byTown(named) {
 			places = append(places, s.bySetting(town)...)
 		}
 		for _, town := range places {
@@ -150,74 +145,8 @@ func listedPlace(g *group) *item {
 	return nil
 }
 
-// sendHome joins each group that is mostly told of from afar to the event whose name it uses,
-// if its few pins are only where people have fled to.
-func (s *sample) sendHome() {
-	for _, g := range slices.Backward(s.groups) {
-		if home := s.homeOf(g); home != nil {
-			for _, it := range g.members() {
-				home.addOther(it)
-			}
-			*g = group{}
-		}
-	}
-	s.groups = remaining(s.groups)
-}
-
-// homeOf returns the group that has the most pins with a name that g's reports often use,
-// unless g has pins enough to be a namesake.
-func (s *sample) homeOf(g *group) (home *group) {
-	if 2*len(g.pins) >= g.size() {
-		return nil
-	}
-	members, most, sheltered := thin(g.members()), 0, s.sheltered(g)
-	for _, t := range tallyNames(members) {
-		if t.name.district || t.townLike || 10*t.whole < len(members) {
-			continue
-		}
-		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
-			h := pins[0].group
-			// A landmark may have namesakes, but any other word must be mostly one event's.
-			common := t.name.class < landmark && 2*len(pins) <= len(t.name.pins)-g.localNames[t.name]
-			if pins[0].loose() || h == g || common || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
-				continue
-			}
-			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) && !s.isOwnScene(g, h) {
-				home, most = h, len(pins)
-			}
-		}
-	}
-	return home
-}
-
-// isOwnScene reports whether several pins place g at one scene, and many of its reports give a proper name that h's pins never do.
-func (s *sample) isOwnScene(g, h *group) bool {
-	members := thin(g.members())
-	return len(g.pins) >= solidPins && !s.wide(g) && slices.ContainsFunc(tallyNames(members), func(t *tally) bool {
-		return t.name.class > plain && 4*t.whole >= len(members) && g.localNames[t.name] > 0 && h.localNames[t.name] == 0
-	})
-}
-
 // sheltered reports whether g has pins, and most lie by their own cloudlets.
 func (s *sample) sheltered(g *group) bool {
 	pins := thin(g.pins)
 	return len(pins) > 0 && 3*count(pins, func(it *item) bool { return catalog.AtShelter(&it.Features, it.Site, s.sceneM) }) >= 2*len(pins)
-}
-
-// fled reports whether most people tell of an event from another town, as after an evacuation.
-func (s *sample) fled() bool {
-	far, near := 0, 0
-	for _, g := range s.groups[:min(len(s.groups), s.rules.Settings.K)] {
-		if g.localNames[g.top] < 2 || 2*g.localNames[g.top] <= len(g.top.pins) {
-			continue
-		}
-		for _, it := range thin(g.top.items) {
-			if it.Site != nil && it.Site.Distance(g.extent().centre) > townM {
-				far++
-			} else {
-				near++
-			}
-		}
-	}
-	return far >= sureItems && far > near
 }
