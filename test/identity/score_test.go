@@ -27,13 +27,18 @@ func (s storm) score(t *testing.T) (result *score.Result, moves int) {
 		told := len(o.Ranking.Changes)
 		o.Ranking.Changes = slices.DeleteFunc(o.Ranking.Changes, func(c ranking.Change) bool { return c.Note == step.MovedNote })
 		moves += told - len(o.Ranking.Changes)
-		return errors.Join(file.WriteLabels(rows, o), json.NewEncoder(&rankings).Encode(o.Ranking))
+		lines := json.NewEncoder(&rankings)
+		err := errors.Join(file.WriteLabels(rows, o), lines.Encode(o.Ranking))
+		for _, d := range o.Districts {
+			err = errors.Join(err, lines.Encode(o.Ranking.Of(d)))
+		}
+		return err
 	}))
 	rows.Flush()
 	reports, err := s.open()
 	must(t, err)
 	defer reports.Close()
-	result, err = score.Score(reports, &rankings, &labels, score.Options{Epoch: epoch, Window: window, K: k})
+	result, err = score.Score(reports, &rankings, &labels, score.Options{Epoch: epoch, Window: window, K: k, Districts: s.rules.Districts, DistrictK: districtK})
 	must(t, err)
 	return result, moves
 }

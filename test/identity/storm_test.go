@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	epoch  = 5 * time.Minute
-	window = 6
-	k      = 25
+	epoch     = 5 * time.Minute
+	window    = 6
+	k         = 25
+	districtK = 10
 )
 
 // storm is an hour of generated reports.
@@ -27,6 +28,8 @@ type storm struct {
 	dir   string
 	fleet *fleet.Fleet
 	rules *rules.Rules
+	// districtsFile may be empty.
+	districtsFile string
 }
 
 func newStorm(t *testing.T, world string, seed uint64, cloudlets, reports int) storm {
@@ -50,9 +53,18 @@ func (s storm) withRules(t *testing.T) storm {
 	var err error
 	s.fleet, err = fleet.Read(filepath.Join(s.dir, workload.FleetFile))
 	must(t, err)
-	s.rules, err = rules.Sources{Fleet: s.fleet, PlacesFile: filepath.Join(s.dir, workload.PlacesFile), Epoch: epoch, Window: "6", K: k}.Assemble()
+	s.rules, err = rules.Sources{
+		Fleet: s.fleet, PlacesFile: filepath.Join(s.dir, workload.PlacesFile), DistrictsFile: s.districtsFile, Epoch: epoch, Window: "6", K: k, DistrictK: districtK,
+	}.Assemble()
 	must(t, err)
 	return s
+}
+
+// withDistricts is withRules, with the districts in s's folder.
+func (s storm) withDistricts(t *testing.T) storm {
+	t.Helper()
+	s.districtsFile = filepath.Join(s.dir, workload.DistrictsFile)
+	return s.withRules(t)
 }
 
 func (s storm) open() (io.ReadCloser, error) {

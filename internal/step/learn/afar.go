@@ -14,6 +14,7 @@ import (
 // unpinAfar takes away the pins that lie far from where others agree that their name belongs.
 func (s *sample) unpinAfar() {
 	crowd := census{}
+	s.relatives = census{}
 	for _, it := range filter(s.items, showsTown) {
 		crowd[censusKey{quarterCell(it), anyKind}]++
 	}
@@ -70,8 +71,14 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
 	case agreed:
 		n.agreed = &catalog.Disc{Centre: at.centre, RadiusM: quantile(home, 80, func(it *item) int64 { return at.centre.Distance(it.Place) })}
-		return filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
+		far := filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
+		for _, it := range far {
+			s.relatives[censusKey{quarterCell(it), anyKind}]++
+		}
+		return far
 	case len(users)-len(pins) >= solidPins && !isHeardThere:
+		return pins
+	case s.amongRelatives(best, crowd):
 		return pins
 	}
 	return nil
@@ -101,6 +108,12 @@ func (s *sample) givesAsTown(it *item, n *name) bool {
 
 func (s *sample) befallsMany(kind feature.Kind) bool {
 	return (s.isNeed(kind) || s.kinds.Of(kind).Spreads()) && !s.kinds.Of(kind).Person()
+}
+
+// amongRelatives reports whether many of the pins around an item's have been found to be far from their towns.
+func (s *sample) amongRelatives(it *item, crowd census) bool {
+	far := s.relatives.around(quarterCell(it), anyKind)
+	return far >= solidPins && 4*far >= crowd.around(quarterCell(it), anyKind)
 }
 
 // showsTown reports whether it has a pin that is good enough to tell towns apart.

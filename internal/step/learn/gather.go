@@ -68,6 +68,7 @@ func (s *sample) groupTheRest() {
 	s.admit(s.groupByDistrict())
 	s.takeFringes()
 	s.partNeighbours()
+	s.keepTowns()
 }
 
 // finishGroups follows linking.
@@ -75,6 +76,7 @@ func (s *sample) finishGroups() {
 	if s.forgetDeparted(); s.isNoisy {
 		s.admit(s.groupByDistrict())
 		s.takeFringes()
+		s.keepTowns()
 	}
 	s.scoreGroups()
 }

@@ -42,6 +42,8 @@ type sample struct {
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
 	placeholders            []geo.Point
+	// relatives counts the pins that were far from the places that they name.
+	relatives census
 	// spots holds the pins in small heaps, for measuring density.
 	spots       []*spot
 	spotsOfKind [rules.MaxKinds + 1]*grid[*spot]

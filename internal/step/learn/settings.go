@@ -296,6 +296,23 @@ func (s *sample) groupByDistrict() (groups []*group) {
 	return remaining(groups)
 }
 
+// keepTowns lets each event go by a listed town that is all that several of its reports give. Addresses
+// in the town would otherwise show the name to be no event's, and those reports would match nothing.
+func (s *sample) keepTowns() {
+	for _, g := range s.groups {
+		vague := filter(thin(g.others), func(it *item) bool { return !it.pinned && it.Kind == g.kind && !hasOtherName(it) })
+		for _, named := range partition(vague, s.leadName) {
+			n := s.leadName(named[0])
+			if n == nil || g.district != nil || len(named) < solidPins {
+				continue
+			}
+			if slices.ContainsFunc(thin(n.items), func(it *item) bool { return s.isTownOf(it, n) }) {
+				g.district = n
+			}
+		}
+	}
+}
+
 // isTownOf reports whether it gives a house or a building in the listed town n.
 func (s *sample) isTownOf(it *item, n *name) bool {
 	_, setting := s.settingOf(it)
