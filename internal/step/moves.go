@@ -28,6 +28,8 @@ type Lead struct {
 	From  catalog.ID `json:"from"`
 	To    catalog.ID `json:"to"`
 	Epoch int64      `json:"epoch"`
+	// Unranked is true while no ranking has shown From since. All that the board showed of it is then from before.
+	Unranked bool `json:"unranked,omitempty"`
 }
 
 // MovedNote is the note of a split that only tells of a move.
@@ -69,9 +71,10 @@ func (r *run) announceMoves(told []ranking.Change) (owed []ranking.Change) {
 		return nil
 	}
 	leads, offBoard := r.leadsAfter(told), r.offBoard(told)
+	sinceLastShown := slices.DeleteFunc(slices.Clone(leads), func(l Lead) bool { return !l.Unranked })
 	for _, move := range r.moved.Moves.Sorted() {
 		reports, had := r.moved.Moves[move], r.had(move.From)
-		if !leadsTo(leads, move) && r.isNoticeable(move, reports, had) || r.takesLastShown(move, reports, had, offBoard[move.From]) {
+		if !leadsTo(leads, move) && r.isNoticeable(move, reports, had) || !leadsTo(sinceLastShown, move) && r.takesLastShown(move, reports, had, offBoard[move.From]) {
 			owed = append(owed, r.announceMove(move, 4*reports >= 3*had)...)
 		}
 	}
@@ -185,13 +188,16 @@ func (r *run) leadsAfter(changes []ranking.Change) []Lead {
 		}
 		for _, from := range c.From {
 			for _, to := range c.To {
-				lead := Lead{Epoch: r.Epoch}
+				lead := Lead{Epoch: r.Epoch, Unranked: true}
 				lead.From, _ = catalog.ParseID(from) // A step wrote both.
 				if lead.To, _ = catalog.ParseID(to); from != to {
 					leads = append(leads, lead)
 				}
 			}
 		}
+	}
+	for i, l := range leads {
+		leads[i].Unranked = l.Unranked && (l.Epoch > r.Epoch || r.reportsOf(l.From) == 0)
 	}
 	return leads[max(len(leads)-mostLeads, 0):]
 }
