@@ -106,6 +106,8 @@ Most are one seed, and none is traced. The peak, the daily case and the state we
 
 ## What is left
 
+[The second pass](second-rows.md) took up this list.
+
 - **Light leaders, 4.4 points,** are absent or outranked on the tuned seed. The largest class of lost reports gives a name from afar. Fusions in a town cost 1.8, and second rows 1.5.
 - **Turned IDs.** Most of the twelve are two troubles of one kind in one town, or two at one spot. Probably they begin as one event, and the other part then keeps the ID.
 - **Far rows** are namesakes with under two witnesses, and troubles that the lexicon lacks, whose words are taken for a name.
