@@ -33,7 +33,7 @@ func TestAMoveOfWhatAnUnrankedEventLastShowedIsAnnounced(t *testing.T) {
 func TestASplitIsNotAnnouncedAgainUnlessItsEventWasRankedSince(t *testing.T) {
 	split := []ranking.Change{{Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}}}
 	for _, wasRanked := range []bool{false, true} {
-		r := run{scheme: &tally.Scheme{Events: []catalog.ViewEvent{{ID: 1}}}, catalog: &catalog.Catalog{}}
+		r := run{k: 25, scheme: &tally.Scheme{Events: []catalog.ViewEvent{{ID: 1}}}, catalog: &catalog.Catalog{}}
 		r.Rules, r.Epoch, r.State = rules.Default(), 99, &State{}
 		if wasRanked {
 			r.shown = []Scored{{Members: tally.ByKind{{Reports: 24}}}}
