@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	keptRankings  = 16
-	keptExcerpts  = 256
-	keptPages     = 256
+	keptRankings = 16
+	keptExcerpts = 256
+	// keptPages has room for each district of a region, redacted and not.
+	keptPages     = 1024
 	keptCallPages = 256
 	keptEditions  = 4096
 	keptAnswers   = 256
@@ -41,8 +42,9 @@ type caches struct {
 	// answers are rankings on demand, as they were given.
 	answers *lru.Cache[answerKey, *ranking.Ranking]
 	// paging lets only one of many readers make a page.
-	paging sync.Mutex
-	pages  *lru.Cache[pageKey, *page]
+	paging        sync.Mutex
+	pages         *lru.Cache[pageKey, *page]
+	streamedParts *lru.Cache[pageKey, *ranking.Ranking]
 }
 
 func newCaches() *caches {
@@ -55,6 +57,7 @@ func newCaches() *caches {
 		longCallPages: newLRU[readerKey, *keptCalls](keptCallPages * usualCalls / mostCalls),
 		editions:      newLRU[string, []uint64](keptEditions),
 		answers:       newLRU[answerKey, *ranking.Ranking](keptAnswers),
+		streamedParts: newLRU[pageKey, *ranking.Ranking](keptPages),
 		pages:         newLRU[pageKey, *page](keptPages),
 	}
 }
@@ -152,7 +155,10 @@ func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
 		return p
 	}
 	p := &page{photos: photos, bodies: map[string]func() (*body, error){}}
-	p.streamed = sync.OnceValues(func() (*streamedRanking, error) { return newStreamedRanking(p.bodies["json"]()) })
+	p.streamed = sync.OnceValues(func() (*streamedRanking, error) {
+		b, err := p.bodies["json"]()
+		return newStreamedRanking(b, source.District), err
+	})
 	shown := sync.OnceValue(func() *ranking.Ranking {
 		if redacted {
 			return s.redactRanking(*withPhotos(source, photos))

@@ -24,12 +24,16 @@ type crier struct {
 	urgent atomic.Uint32
 	// gravest has a gravestWatch for each sight.
 	gravest sync.Map
+	// fleet is the last that was made.
+	fleetMu sync.Mutex
+	fleet   *fleetNews
 }
 
 // cry is the news of one moment.
 type cry struct {
 	// news goes by its audience.
-	news sync.Map
+	news  sync.Map
+	fleet func() (*fleetNews, error)
 	// outdated is closed once there is a newer one.
 	outdated chan struct{}
 }
@@ -40,8 +44,8 @@ type audience struct {
 	district string
 }
 
-func (c *cry) newsFor(a audience, work func() (*news, error)) (*news, error) {
-	once, _ := c.news.LoadOrStore(a, sync.OnceValues(work))
+func (c *cry) newsFor(a audience, work func(*cry) (*news, error)) (*news, error) {
+	once, _ := c.news.LoadOrStore(a, sync.OnceValues(func() (*news, error) { return work(c) }))
 	return once.(func() (*news, error))()
 }
 
@@ -70,7 +74,7 @@ func (s *server) listen() (leave func()) {
 }
 
 func (s *server) cry() {
-	if last := s.crier.newest.Swap(&cry{outdated: make(chan struct{})}); last != nil {
+	if last := s.crier.newest.Swap(&cry{fleet: sync.OnceValues(s.fleetNewsNow), outdated: make(chan struct{})}); last != nil {
 		close(last.outdated)
 	}
 }

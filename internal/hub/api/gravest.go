@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,8 +19,8 @@ import (
 const (
 	gravestScenes  = 5
 	worstDistricts = 3
-	// A wait raises a scene's urgency, so the gravest are worked out again after this long, even if no call has changed.
-	gravestLife = 15 * time.Second
+	// A wait or a later message can raise a scene's urgency and change no count, so the gravest are worked out again after this long.
+	gravestLife = 10 * time.Second
 )
 
 // gravest has the gravest scenes that nobody has. A lean stream carries it, so that a thousand boards need not ask.
@@ -56,9 +57,10 @@ type gravestWatch struct {
 	// first is closed after the first try.
 	first chan struct{}
 
-	mu      sync.Mutex
-	version uint64
-	at      time.Time
+	mu sync.Mutex
+	// basis is what they were last worked out from.
+	basis string
+	at    time.Time
 }
 
 // gravestFor returns nil until they are known. Only a sight's first reader waits, briefly, so no ranking is held up.
@@ -72,7 +74,7 @@ func (s *server) gravestFor(reader access.Holder) *gravest {
 	if w.isWanted.Store(true); !isKept {
 		go func() {
 			defer close(w.first)
-			s.renewGravest(w)
+			s.renewGravest(w, s.sceneCountsOnce())
 		}()
 		select {
 		case <-w.first:
@@ -84,23 +86,40 @@ func (s *server) gravestFor(reader access.Holder) *gravest {
 
 // renewAllGravest also forgets each sight whose readers have gone.
 func (s *server) renewAllGravest() {
+	byDistrict := s.sceneCountsOnce()
 	for key, kept := range s.crier.gravest.Range {
 		if w := kept.(*gravestWatch); w.isWanted.Swap(false) {
-			s.renewGravest(w)
+			s.renewGravest(w, byDistrict)
 		} else {
 			s.crier.gravest.Delete(key)
 		}
 	}
 }
 
-func (s *server) renewGravest(w *gravestWatch) {
+func (s *server) sceneCountsOnce() func() map[string]calls.SceneCounts {
+	return sync.OnceValue(func() map[string]calls.SceneCounts {
+		found, _ := s.Calls.Scenes(calls.SceneQuery{Show: calls.Unowned, Limit: 1, Now: s.Now()}) // Each sight meets any error itself.
+		return found.ByDistrict
+	})
+}
+
+// renewGravest spares the readers of a few districts the work, while only other districts' calls change.
+func (s *server) renewGravest(w *gravestWatch, byDistrict func() map[string]calls.SceneCounts) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	counts, _ := s.Calls.Counts()
-	if known := w.known.Load(); known != nil && !known.Partial && counts.Version == w.version && time.Since(w.at) < gravestLife {
+	basis := fmt.Append(nil, counts.Version)
+	if own := w.reader.Districts; !own.All() {
+		basis = nil
+		for _, id := range append([]string{""}, own...) {
+			c := byDistrict()[id]
+			basis = fmt.Appendln(basis, c.Scenes, c.Unowned, c.News, c.Calls, c.Gravest, c.Urgency)
+		}
+	}
+	if known := w.known.Load(); known != nil && !known.Partial && string(basis) == w.basis && time.Since(w.at) < gravestLife {
 		return
 	}
-	w.version, w.at = counts.Version, time.Now()
+	w.basis, w.at = string(basis), time.Now()
 	page, err := s.scenePage(sceneQuery{reader: w.reader, SceneQuery: calls.SceneQuery{Districts: w.reader.Districts, Show: calls.Unowned, Limit: gravestScenes}})
 	if err != nil {
 		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, Districts: []string{}})

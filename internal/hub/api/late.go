@@ -27,6 +27,9 @@ type lateListings struct {
 	id string
 	lateness
 	score uint64
+	home  string
+	// now is its description in the catalog, if any, which has any title that a commander has given it.
+	now *ranking.Description
 	// listings has first the ranking that its numbers are from.
 	listings []listing
 }
@@ -67,24 +70,24 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		return nil, err
 	}
 	all, err := s.lateEvents()
-	if err != nil || len(all) == 0 {
-		return eventList[lateEvent]{Events: []lateEvent{}}, err
+	if err != nil {
+		return nil, err
 	}
-	homeOf := s.Ledger.Homes()
-	all = slices.DeleteFunc(slices.Clone(all), func(late lateListings) bool { return !districts.All() && !districts.Cover(homeOf(late.id)) })
-	list := eventList[lateEvent]{Events: []lateEvent{}, Total: len(all)}
-	known, inForce := s.Ledger.Catalog()
-	describer := known.Describer(inForce)
-	for _, late := range all[:min(len(all), limit)] {
+	list := eventList[lateEvent]{Events: []lateEvent{}}
+	for _, late := range all {
+		if !districts.Cover(late.home) {
+			continue
+		} else if list.Total++; list.Total > limit {
+			continue
+		}
 		e, err := s.illustrate(late)
 		if err != nil {
 			return nil, err
 		}
-		id, _ := catalog.ParseID(e.ID)             // the ledger gave it
-		if now, ok := describer.Describe(id); ok { // a commander may have renamed it
-			e.Description = now
+		if late.now != nil {
+			e.Description = *late.now
 		}
-		e.District = homeOf(e.ID)
+		e.District = late.home
 		s.narrowSamples(e.Samples, holderOf(r).Districts)
 		if redacted(r) {
 			e.Description = s.redactDescription(e.Description)
@@ -144,14 +147,24 @@ func (s *server) lateEvents() ([]lateListings, error) {
 
 func (s *server) findLateEvents() ([]lateListings, error) {
 	var unseen, seen []lateListings
-	wasLatest := map[ledger.Published]bool{}
-	for _, open := range s.Ledger.OpenLate() {
+	all := s.Ledger.OpenLate()
+	if len(all) == 0 {
+		return nil, nil
+	}
+	known, inForce := s.Ledger.Catalog()
+	wasLatest, homeOf, describer := map[ledger.Published]bool{}, s.Ledger.Homes(), known.Describer(inForce)
+	for _, open := range all {
 		late, err := s.listingsOf(open)
 		if err != nil {
 			return nil, err
 		} else if len(late.listings) == 0 {
 			continue
 		}
+		id, _ := catalog.ParseID(late.id) // the ledger gave it
+		if now, isKnown := describer.Describe(id); isKnown {
+			late.now = &now
+		}
+		late.home = homeOf(late.id)
 		if late.ShownLive = s.wasShownLive(late, wasLatest); late.ShownLive {
 			seen = append(seen, late)
 		} else {

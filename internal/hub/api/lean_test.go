@@ -56,6 +56,7 @@ func TestALeanStreamSendsOnlyWhatChanges(t *testing.T) {
 		h.Call("p0", apitest.Attic(9)) // It is not among the gravest.
 		hears(`"urgent":`, 160)
 		h.Publish(h.Next(1, 3))
+		hears(`"silences":[{"id":"p0"`, 2000)
 		hears(`"missing":[{"id":"p0"`, 50_000)
 		reply.Body.Close()
 		server.Close()

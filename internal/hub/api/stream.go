@@ -8,7 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/flate"
+
 	"crest/internal/hub/access"
+	"crest/internal/model/ranking"
 )
 
 // stallLimit drops a reader that has stopped reading.
@@ -17,7 +20,7 @@ const stallLimit = 30 * time.Second
 // news is what the streams of one audience are told at one moment.
 type news struct {
 	// status lacks the holder.
-	status []byte
+	status func() ([]byte, error)
 	// ranking is nil before the first.
 	ranking *streamedRanking
 	lean    func() (*leanNews, error)
@@ -29,18 +32,23 @@ type streamedRanking struct {
 	event map[bool]func() []byte
 }
 
-func newStreamedRanking(b *body, err error) (*streamedRanking, error) {
+// newStreamedRanking packs only the region's as tightly as can be, which takes several times as long. The districts are hundreds.
+func newStreamedRanking(b *body, district string) *streamedRanking {
+	level := flate.DefaultCompression
+	if district == "" {
+		level = flate.BestCompression
+	}
 	plain := fmt.Appendf(nil, "event: ranking\ndata: %s\n", b.plain)
 	return &streamedRanking{b.etag, map[bool]func() []byte{
-		false: func() []byte { return plain }, true: sync.OnceValue(func() []byte { return pack(plain, true) }),
-	}}, err
+		false: func() []byte { return plain }, true: sync.OnceValue(func() []byte { return packAt(level, plain, true) }),
+	}}
 }
 
 // newsNow has the ranking of a district, or of the region for "".
-func (s *server) newsNow(reader access.Holder, district string) (n *news, err error) {
+func (s *server) newsNow(reader access.Holder, district string, fleet func() (*fleetNews, error)) (n *news, err error) {
 	latest := s.Ledger.Latest()
 	if latest != nil {
-		latest, _ = s.partOf(latest, district, reader.Role.Redacted()) // a new district has no ranking yet
+		latest = s.streamedPartOf(latest, district, reader.Role.Redacted())
 	}
 	n, summary := &news{}, s.summary(latest, reader)
 	var photos [][]string
@@ -51,9 +59,23 @@ func (s *server) newsNow(reader access.Holder, district string) (n *news, err er
 			return nil, err
 		}
 	}
-	n.status, err = json.Marshal(summary)
-	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos, s.gravestFor(reader)) })
-	return n, err
+	n.status = sync.OnceValues(func() ([]byte, error) { return json.Marshal(summary) })
+	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos, s.gravestFor(reader), fleet) })
+	return n, nil
+}
+
+// streamedPartOf is partOf for every pulse. It returns nil for a new district, which has no ranking yet.
+func (s *server) streamedPartOf(latest *ranking.Ranking, district string, redacted bool) *ranking.Ranking {
+	if district == "" {
+		return latest
+	}
+	key := pageKey{revisionKey{latest.Epoch, latest.Revision}, district, redacted}
+	part, isKept := s.streamedParts.Get(key)
+	if !isKept {
+		part, _ = s.partOf(latest, district, redacted)
+		s.streamedParts.Add(key, part)
+	}
+	return part
 }
 
 // withHolder adds that member to a JSON object.
@@ -69,7 +91,11 @@ type teller func(*news) ([]byte, error)
 func wholeTeller(holder access.Holder) teller {
 	var sent string
 	return func(n *news) ([]byte, error) {
-		events := fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.status, holder))
+		status, err := n.status()
+		if err != nil {
+			return nil, err
+		}
+		events := fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(status, holder))
 		if n.ranking != nil && n.ranking.etag != sent {
 			events, sent = append(events, n.ranking.event[false]()...), n.ranking.etag
 		}
@@ -83,7 +109,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	work := func() (*news, error) { return s.newsNow(holderOf(r), district) }
+	work := func(c *cry) (*news, error) { return s.newsNow(holderOf(r), district, c.fleet) }
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for proxies that would hold events back
 	tell := wholeTeller(holderOf(r))
@@ -109,7 +135,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	// The crier's last news may be a second old, so a stream begins with its own. It begins again if the crier has gone on meanwhile.
 	var heard *cry
 	for heard != s.crier.newest.Load() {
-		if heard = s.crier.newest.Load(); !send(work()) {
+		if heard = s.crier.newest.Load(); !send(work(heard)) {
 			return nil
 		}
 	}

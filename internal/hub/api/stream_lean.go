@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -20,9 +21,9 @@ import (
 // that, as events without a name. Its status also has what a board would otherwise keep asking for.
 type leanStatus struct {
 	summary
-	Links   linksAndBacklog `json:"links"`
-	Idle    []idleSite      `json:"idle"`
-	Gravest *gravest        `json:"gravest"`
+	// Troubles hides those of the summary, since the fleetStatus has them.
+	Troubles *struct{} `json:"troubles,omitempty"`
+	Gravest  *gravest  `json:"gravest"`
 	// Unowned counts the scenes that nobody has.
 	Unowned   int    `json:"unowned"`
 	Urgent    uint32 `json:"urgent"`
@@ -35,6 +36,7 @@ type leanStatus struct {
 type leanState struct {
 	// status lacks the time.
 	status  map[string]any
+	fleet   *fleetNews
 	edition edition
 }
 
@@ -42,7 +44,8 @@ type leanNews struct {
 	*leanState
 	// now is by the hub's clock, and made by the machine's.
 	now, made time.Time
-	whole     []byte
+	// whole lacks the fleetStatus.
+	whole []byte
 	// steps has the event that leads here from each leanStep.
 	steps sync.Map
 }
@@ -52,18 +55,21 @@ type leanStep struct {
 	withTime, packed bool
 }
 
-func (s *server) leanNewsOf(now summary, photos [][]string, scenes *gravest) (n *leanNews, err error) {
+func (s *server) leanNewsOf(now summary, photos [][]string, scenes *gravest, fleet func() (*fleetNews, error)) (n *leanNews, err error) {
 	if now.Fresh {
 		now.BehindMs = new(int64)
 	}
 	newest, _ := s.Ledger.NewestRules()
-	status := leanStatus{now, s.silences(), s.idle.list(), scenes, cmp.Or(scenes, &gravest{}).unowned, s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
+	status := leanStatus{now, nil, scenes, cmp.Or(scenes, &gravest{}).unowned, s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
 	for i, ids := range photos {
 		status.Photos[i] = photoLinks(ids)
 	}
 	n = &leanNews{leanState: &leanState{}, now: now.Now, made: time.Now()}
 	if now.Latest != nil {
 		n.edition = *now.Latest
+	}
+	if n.fleet, err = fleet(); err != nil {
+		return nil, err
 	}
 	if n.whole, err = json.Marshal(status); err == nil {
 		err = json.Unmarshal(n.whole, &n.status)
@@ -76,6 +82,9 @@ func (s *server) leanNewsOf(now summary, photos [][]string, scenes *gravest) (n 
 func (n *leanNews) step(asked leanStep) (event []byte, onlyCounts bool) {
 	made, _ := n.steps.LoadOrStore(asked, sync.OnceValues(func() ([]byte, bool) {
 		patch := mergePatch(asked.from.status, n.status)
+		for name, value := range n.fleet.patchFrom(asked.from.fleet) {
+			patch[name] = value
+		}
 		if asked.withTime {
 			patch["now"] = n.now
 		}
@@ -110,20 +119,34 @@ func mergePatch(from, to map[string]any) map[string]any {
 // gzipHeader begins a stream that has no end.
 var gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
 
+// Deflating so few bytes saves none.
+const tooShortToDeflate = 128
+
 // pack deflates events, if that is wanted, without reference to any before them. So all streams can send the same bytes, and none needs a compressor of its own.
-func pack(events []byte, wanted bool) []byte {
+func pack(events []byte, wanted bool) []byte { return packAt(flate.DefaultCompression, events, wanted) }
+
+func packAt(level int, events []byte, wanted bool) []byte {
 	if !wanted {
 		return events
+	}
+	if len(events) <= tooShortToDeflate {
+		return appendStored(appendStored(nil, events), nil) // Some readers pass nothing on until an empty block.
 	}
 	var out bytes.Buffer
 	if len(events) <= onePacket { // A real compressor takes a megabyte to set up.
 		_ = flate.StatelessDeflate(&out, events, false, nil)
 		return out.Bytes()
 	}
-	z, _ := flate.NewWriter(&out, flate.BestCompression) // Only a bad level fails, and a Buffer takes everything.
+	z, _ := flate.NewWriter(&out, level) // Only a bad level fails, and a Buffer takes everything.
 	_, _ = z.Write(events)
 	_ = z.Flush()
 	return out.Bytes()
+}
+
+// appendStored adds a deflate block that holds data as it is.
+func appendStored(out, data []byte) []byte {
+	size := uint16(len(data))
+	return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(append(out, 0), size), ^size), data...)
 }
 
 // leanTeller gives the time only each minute, or if the hub's clock has jumped. A packet and its acknowledgement
@@ -146,7 +169,7 @@ func leanTeller(holder access.Holder, packed bool) teller {
 			if events, onlyCounts = n.step(leanStep{known, withTime, packed}); onlyCounts && n.made.Sub(sent) < pulse*3/2 {
 				return nil, nil
 			}
-		} else if known, events = new(leanState), pack(fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.whole, holder)), packed); packed {
+		} else if known, events = new(leanState), pack(fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(slices.Concat(n.whole[:len(n.whole)-1], []byte(","), n.fleet.whole[1:]), holder)), packed); packed {
 			events = slices.Concat(gzipHeader, events)
 		}
 		if n.edition != known.edition && whole.ranking != nil {

@@ -33,6 +33,7 @@ const tickMs = 250;
 // How often the late events, the lengths of silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
 const changeBetweenRankings = ["status", "event", "scenes", "calls", "find", "districts", "district"];
+const lateFillsMs = 10 * 60_000;
 const shiftMs = 12 * 3600_000;
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
@@ -458,7 +459,7 @@ export class Board {
     if (this.#failed) {
       this.#failed = false;
       this.#fetchContext();
-    } else if (view === "live" && this.late.length > 0) this.#inTurn("late", () => this.#fetchLate());
+    } else if (view === "live" && this.late.some((e) => this.#mayGainMore(e))) this.#inTurn("late", () => this.#fetchLate());
     else if (changeBetweenRankings.includes(view)) this.#renewInTurn();
     const showsDurations = this.silences.length > 0 || !!this.status?.idle?.length || this.latest?.complete === false;
     if (!showsDurations || this.#steadiness.pressed) return;
@@ -466,7 +467,14 @@ export class Board {
     this.map.drawBackdrop();
   }
 
-  /** The texts and photos of late events come in between rankings. */
+  /**
+   * The texts and photos of a late event come in between rankings, soon after it is announced.
+   * @param {LateEvent} e
+   */
+  #mayGainMore(e) {
+    return this.now - Date.parse(e.announced_at) < lateFillsMs;
+  }
+
   async #fetchLate() {
     const turn = this.#fetching;
     const late = await fetchLate(this).catch(() => undefined);
