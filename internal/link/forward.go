@@ -31,6 +31,7 @@ const (
 	// A stream carries a frame every tunnelBeat, and ends after tunnelPatience without one.
 	tunnelBeat, tunnelPatience = 2 * time.Second, 10 * time.Second
 	// A frame that comes staleAfter late is dropped. Its bytes would else count against a later epoch's budget than they were charged to.
+	// A follower's own word is kept: it has yet to be charged, and its welcomes to a whole fleet take seconds.
 	staleAfter = time.Second
 	// tunnelQueue holds the pushes of a thousand cloudlets.
 	tunnelQueue  = 8192
@@ -112,7 +113,7 @@ func (t *tunnel) run(stream net.Conn, take func(data []byte, r route)) {
 		}
 		delay := time.Since(t.began) - sent
 		quickest, lastAt = min(quickest+time.Since(lastAt)/driftDivisor, delay), time.Now()
-		if len(data) > 0 && delay < quickest+staleAfter {
+		if isFollowersOwn := !r.remote.IsValid(); len(data) > 0 && (isFollowersOwn || delay < quickest+staleAfter) {
 			take(data, r)
 		}
 	}

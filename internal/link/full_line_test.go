@@ -1,12 +1,15 @@
 package link
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"crest/internal/base/sleep"
 )
 
 // thinLine is the region's, for a tenth of its fleet.
@@ -150,6 +153,40 @@ func TestAFleetWhoseCopiesTheNewLeaderHasDoesNotSwampItsLine(t *testing.T) {
 		}
 		if queue := time.Duration(successor.longest.Load()); queue > 200*time.Millisecond {
 			t.Errorf("its line had a queue of %v", queue)
+		}
+	})
+}
+
+// slowStream carries 5 KB a second, as a connection that starts slowly does for a tenth of the region.
+type slowStream struct {
+	net.Conn
+	ctx context.Context
+}
+
+func (s slowStream) Write(data []byte) (int, error) {
+	sleep.For(s.ctx, airtime(len(data), 5000))
+	return s.Conn.Write(data)
+}
+
+func TestAHubThatReturnsHasAStandbySessionWithTheWholeFleetByTheNextCut(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		hubs := &council{}
+		for _, s := range r.behindThinLine().sites {
+			s.restart(hubPort, hubPort+1)
+			go s.stayLinked(t.Context())
+		}
+		r.elect(hubs, 0)
+		time.Sleep(time.Minute)
+		near, far := net.Pipe()
+		go hubs.ports[1].ForwardTo(t.Context(), slowStream{near, t.Context()})
+		go hubs.ports[0].TakeForwarded(far)
+		r.sleepToCut(1)
+		for _, s := range r.sites {
+			s.dialer.mu.Lock()
+			has := s.dialer.targets[1].standby != nil
+			if s.dialer.mu.Unlock(); !has {
+				t.Fatalf("%s has none", s.ID)
+			}
 		}
 	})
 }

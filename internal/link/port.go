@@ -162,7 +162,8 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 		p.searchedAt.Store(new(time.Now()))
 	}
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
-		if h := v.handshakes.answer(p.self, v.key, d, from); h != nil && d.kind == kindVisit {
+		if h := v.handshakes.answer(p.self, v.key, d, from); h != nil && d.kind == kindVisit && time.Since(h.toldAt) > quickGap {
+			h.toldAt = time.Now() // A visit comes twice.
 			p.tellLeader(h.id, h.welcome)
 		}
 	}
@@ -212,6 +213,8 @@ type handshake struct {
 	// from and heardAt are of the hello's last copy, or of the session's last datagram.
 	from    route
 	heardAt time.Time
+	// toldAt is when a follower last gave the welcome to its leader.
+	toldAt time.Time
 	standing
 }
 
