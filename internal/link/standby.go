@@ -30,6 +30,8 @@ const (
 	// standbyNonce sets the nonces of kindStandby apart from those of the Conn that the session may become.
 	standbyNonce = 1 << 63
 	// A copy has at most mostParts packets. One of up to smallCopy bytes is sent whether or not the leader answers.
+	// So is any where that answer may take slowAnswer, since a copy that waited for its timeout would come after the election.
+	slowAnswer           = 1200 * time.Millisecond
 	mostParts, smallCopy = 6, 400
 	partSize             = lane.MaxSegment
 )
@@ -151,8 +153,9 @@ func (c *Conn) CopyToSuccessor(msg []byte) {
 			d.sendTo(budget.Ranking, part, t)
 		}
 	}
+	isSlow := c.RoundTrip()+c.flow.Crowd(time.Now()).AckWait() > slowAnswer
 	for _, wait := range earlyCopies {
-		if len(msg) <= smallCopy {
+		if len(msg) <= smallCopy || isSlow {
 			time.AfterFunc(wait+rand.N(copySpread), send)
 		}
 	}

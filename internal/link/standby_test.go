@@ -212,3 +212,19 @@ func TestANewLeaderKnowsWhichCloudletsHaveBeenSilentSinceTheCut(t *testing.T) {
 		}
 	})
 }
+
+func TestALongCopyFromASlowLinkComesBeforeAFarHubIsElected(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s, c := r.add(22, 0, shape{kbps: 22, delay: 900 * time.Millisecond}), &council{standsBy: true}
+		s.restart(hubPort, hubPort+1, hubPort+2)
+		go s.stayLinked(t.Context())
+		r.elect(c, 0)
+		r.sleepToCut(2)
+		r.depose(c)
+		s.push(junk(1, 2*smallCopy))
+		time.Sleep(2900 * time.Millisecond)
+		if r.elect(c, 1); len(r.copiesWithin(time.Millisecond)) == 0 {
+			t.Error("it has none")
+		}
+	})
+}
