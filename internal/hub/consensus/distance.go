@@ -20,6 +20,8 @@ const (
 	// nearRoundTrip is the longest at which a lease of leaderTimeout lasts from one answer to the next.
 	nearRoundTrip  = 700 * time.Millisecond
 	longestTimeout = 3 * time.Second
+	// Hubs that are thinFrom apart most likely have thin lines. Unless those are declared, and so paced, a heartbeat may wait for unpacedQueue in them.
+	thinFrom, unpacedQueue = 300 * time.Millisecond, 1500 * time.Millisecond
 	// A distance is the shortest of a hub's last keptTrips answers, once there are fewestTrips. So neither load nor a handshake counts.
 	keptTrips, fewestTrips = 8, 3
 	// promisedFor is how long a promise holds, from when it was asked for.
@@ -37,6 +39,8 @@ type promise struct {
 // distance is a hub's timeout, and what it knows of the others'.
 type distance struct {
 	file string
+	// isUnpaced, if set, reports whether nothing keeps the queue of the hub's line short.
+	isUnpaced func() bool
 
 	mu    sync.Mutex
 	trips map[string][]time.Duration
@@ -83,11 +87,18 @@ func (d *distance) forget(hub string) {
 func (d *distance) wanted() time.Duration {
 	timeout := leaderTimeout
 	for _, trips := range d.trips {
-		if trip := slices.Min(trips); len(trips) >= fewestTrips && trip > nearRoundTrip {
-			timeout = max(timeout, min((2*trip).Round(leaderTimeout/4), longestTimeout))
+		if len(trips) < fewestTrips {
+			continue
+		}
+		trip := slices.Min(trips)
+		if trip > nearRoundTrip {
+			timeout = max(timeout, 2*trip)
+		}
+		if trip >= thinFrom && d.isUnpaced != nil && d.isUnpaced() {
+			timeout = max(timeout, trip+unpacedQueue)
 		}
 	}
-	return timeout
+	return min(timeout.Round(leaderTimeout/4), longestTimeout)
 }
 
 // adjust follows the distance, and returns the timeout. That rises at once, and falls as the promises of a longer one run out.

@@ -122,3 +122,18 @@ func TestAFarHubsWallClockIsNotTakenToBeBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyFarHubsOnUndeclaredLinesWaitOutAQueue(t *testing.T) {
+	for _, c := range []struct {
+		trip       time.Duration
+		isUnpaced  bool
+		wantedTime time.Duration
+	}{{60 * time.Millisecond, true, leaderTimeout}, {600 * time.Millisecond, false, leaderTimeout}, {600 * time.Millisecond, true, 2 * time.Second}} {
+		d := distance{isUnpaced: func() bool { return c.isUnpaced }}
+		d.open(t.TempDir())
+		d.trips["h1"] = slices.Repeat([]time.Duration{c.trip}, fewestTrips)
+		if got := d.adjust(); got != c.wantedTime {
+			t.Errorf("%v apart, unpaced %t: the timeout is %v", c.trip, c.isUnpaced, got)
+		}
+	}
+}

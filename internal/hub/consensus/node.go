@@ -131,6 +131,7 @@ func New(o Options) *Node {
 	holdingsOf.Serve(o.Network, func(struct{}) (holdings, error) { return n.holdings(), nil })
 	changeRoster.Serve(o.Network, n.change)
 	n.distance.open(o.Dir)
+	n.distance.isUnpaced = o.Network.Spare.IsUndeclared
 	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)

@@ -69,6 +69,12 @@ func (s *Spare) IsScarce() bool {
 	return l != nil && l.IsFar()
 }
 
+// IsUndeclared reports whether the hub has been told of no rate for that line.
+func (s *Spare) IsUndeclared() bool {
+	l := s.line.Load()
+	return l != nil && l.Kbps <= 0
+}
+
 // Airtime returns how long so many bytes take on the line, or zero if its rate is not declared.
 func (s *Spare) Airtime(bytes int) time.Duration {
 	if l := s.line.Load(); l != nil && l.Kbps > 0 {
