@@ -54,6 +54,9 @@ They were made together, so only the tests show what each gains alone.
 | On 400 kbit/s, an entry got less than the 100 KB/s that Raft's deadline assumed, and was sent again for ever | The deadline allows for a sixteenth of the line | No ranking after the first, and then 2.75, 5.5 (site lost) and 2.85 s |
 | After a fall of the line's rate, a stream at the declared rate left the links nothing | The links wait for a stream by the declared rate | Part of the last row |
 | 2,000 cloudlets sent a new leader 4 MB in 1.5 s, of which 0.9 MB overflowed its line | Those whose copies it has send no spare pieces, and are called with a gap. They knock for three rounds before they send hellos | In a model at a tenth of the size, the queue fell from over 1 s to 0.1 s |
+| A hub that had returned got standby sessions with a fifth of the fleet. Its welcomes took over a second to reach the leader, which dropped them as stale | A follower's own welcomes are never stale, and each goes once | The second and third failovers in a row fell from 8.6 and 10.0 s to 3.8 |
+| A slow link's copy of over 400 bytes waited for a timeout, and came 1.3 s after the election | It leaves at once where an answer may take 1.2 s | Not measured alone. It was the one healthy cloudlet that a failover of 2,000 lacked |
+| With no `hub_line`, nothing is paced, and an entry still deposed the leader | Hubs that are 300 ms apart then take a timeout of about 2 s | 250 cloudlets on 500 kbit/s: a failover of 10.0 s that lacked 11 became 6.5 s that lacked none. The next took 8.7 s, and lacked one |
 
 The third row was made worse by the pacing, which turned a kernel's patient buffer into a write with a deadline. Only a line shrunk further than the fleet showed it.
 
@@ -62,6 +65,7 @@ The third row was made worse by the pacing, which turned a kernel's patient buff
 - **Letting every short write skip the pacer.** A stream of short writes then skips it too. Each connection now has a small allowance.
 - **Deadlines that follow a write's progress.** A kernel takes megabytes at once, so progress says nothing of the line. This was dropped before any run.
 - **Calling the fleet by timers,** 1.1 ms apart. The calls then waited in the hub's queue, and left in one burst. The gap is now made by the queue itself. With twice that gap, the last cloudlet was not called within 5 s.
+- **Pacing an undeclared line by its heartbeats' delay** was not built. The first entry would fill the line before any answer came, and a wide line would start slowly.
 
 ## What is left
 

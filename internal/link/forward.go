@@ -113,7 +113,8 @@ func (t *tunnel) run(stream net.Conn, take func(data []byte, r route)) {
 		}
 		delay := time.Since(t.began) - sent
 		quickest, lastAt = min(quickest+time.Since(lastAt)/driftDivisor, delay), time.Now()
-		if isFollowersOwn := !r.remote.IsValid(); len(data) > 0 && (isFollowersOwn || delay < quickest+staleAfter) {
+		isFollowersOwn := len(data) > 0 && kind(data[0]) == kindWelcome && !r.remote.IsValid()
+		if isFollowersOwn || len(data) > 0 && delay < quickest+staleAfter {
 			take(data, r)
 		}
 	}

@@ -63,10 +63,10 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 }
 
 // greetingRank is for a Conn that has yet to hear its peer. A new leader greets the whole fleet
-// at once, so even packets without data wait their turn. Repeats go last, and so do the cloudlets whose pushes it has.
+// at once, so even packets without data wait their turn. Repeats go last, and so do the cloudlets whose pushes it has, unless it has more to ask them.
 func (c *Conn) greetingRank(now time.Time) share.Rank {
 	l := c.lanes[rankingLane]
-	if e, atHub := c.end.(*hubEnd); atHub && e.standby != nil && time.Since(e.standby.copiedAt) < provePatience {
+	if e, atHub := c.end.(*hubEnd); atHub && e.standby != nil && time.Since(e.standby.copiedAt) < provePatience && l.Pending() == 0 {
 		return share.Spare
 	}
 	if l.Due(now).Piece || l.Unanswered().IsZero() {
