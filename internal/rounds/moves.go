@@ -189,13 +189,10 @@ func (a *attempt) labels(i int, now *counting) bool {
 	}
 	was, sums := last.producer(producer.ID), a.known[i].partials[now.scheme.Digest]
 	isNews := func(index int) bool {
-		if last.ranks(index) {
-			return false
-		}
 		_, most := sums.Event(index)
 		return most > 0
 	}
-	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary || slices.ContainsFunc(now.ranked, isNews)
+	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary || slices.ContainsFunc(now.rankedBeyond(last), isNews)
 }
 
 // labelsBy returns the labels that a ranking gives an epoch's reports, or nil unless the hub can count those by itself.

@@ -29,11 +29,13 @@ type counting struct {
 	// scheme is nil until a note has needed it. ranked holds the indexes of the ranking's events in it, rising.
 	scheme *tally.Scheme
 	ranked []int
+	// beyond holds the results of rankedBeyond, by step.
+	beyond map[uint64][]int
 }
 
 func newCounting(record *ranking.Step, r *rules.Rules) *counting {
 	check := uint32(guard.Mix(record.Index, uint64(record.Epoch), uint64(record.Revision)))
-	return &counting{stamp: tally.Stamp{Step: record.Index, Check: check}, record: record, rules: r}
+	return &counting{stamp: tally.Stamp{Step: record.Index, Check: check}, record: record, rules: r, beyond: map[uint64][]int{}}
 }
 
 func (c *counting) setScheme(scheme *tally.Scheme, snapshot *step.Snapshot) {
@@ -66,6 +68,16 @@ func (c *counting) producer(id string) ranking.StepProducer {
 // isAlike reports whether a revision is of c's epoch, under the same rules and scheme.
 func (c *counting) isAlike(revision *counting) bool {
 	return c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme != nil && c.scheme.Digest == revision.scheme.Digest
+}
+
+// rankedBeyond returns the events that c ranks and an earlier ranking under the same scheme does not.
+func (c *counting) rankedBeyond(earlier *counting) []int {
+	beyond, known := c.beyond[earlier.stamp.Step]
+	if !known {
+		beyond = slices.DeleteFunc(slices.Clone(c.ranked), earlier.ranks)
+		c.beyond[earlier.stamp.Step] = beyond
+	}
+	return beyond
 }
 
 func (c *counting) ranks(index int) bool {

@@ -101,13 +101,14 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 	for i, e := range r.shown {
 		rowOf[e.Index] = rows[i]
 	}
+	now, before, both := snapshot.parts(r.k, r.Rules.DistrictK), r.Before.parts(r.k, r.Rules.DistrictK), overlapOf(snapshot, r.Before)
 	for d, unresolved := range r.unresolvedByDistrict() {
 		own := ranking.District{ID: r.districts.All()[d].ID, Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: unresolved}
 		for i, e := range r.leaders[d] {
 			own.Events = append(own.Events, rowOf[e.Index])
 			own.Events[i].Rank = i + 1
 		}
-		setTrends(own.Events, r.trends(snapshot, own.ID, r.Rules.DistrictK))
+		setTrends(own.Events, r.trends(now(own.ID), before(own.ID), both, r.Rules.DistrictK))
 		own.Moved, own.LastKnown = r.moved.into(own.Events), r.lastKnown(snapshot.Silenced, own.ID)
 		all = append(all, own)
 	}
@@ -118,9 +119,9 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 			}
 		}
 	}
-	for _, e := range rows {
-		for _, d := range r.touchedBy(e.Description) {
-			if all[d].ID != e.District {
+	for i, touched := range parallel.Map(rows, func(e ranking.Event) []int { return r.touchedBy(e.Description) }) {
+		for _, d := range touched {
+			if e := &rows[i]; all[d].ID != e.District {
 				all[d].Reaching = append(all[d].Reaching, ranking.Reaching{ID: e.ID, Title: e.Title, Score: e.Score, District: e.District})
 			}
 		}
@@ -174,9 +175,35 @@ func (s *Snapshot) of(district string, k int) *Snapshot {
 			part.Events, part.Plan.Scores[e.ID] = append(part.Events, e), s.Plan.Scores[e.ID]
 		}
 	}
-	isOfAnother := func(e Silenced) bool { return e.District != district }
-	part.Silenced, part.Shelved = slices.DeleteFunc(slices.Clone(s.Silenced), isOfAnother), slices.DeleteFunc(slices.Clone(s.Shelved), isOfAnother)
+	own := func(all []Silenced) (some []Silenced) {
+		for i := range all {
+			if all[i].District == district {
+				some = append(some, all[i])
+			}
+		}
+		return some
+	}
+	part.Silenced, part.Shelved = own(s.Silenced), own(s.Shelved)
 	return &part
+}
+
+// parts returns what gives the part of any ranking, as of does, but looks through the events only once.
+func (s *Snapshot) parts(k, districtK int) func(district string) *Snapshot {
+	if s == nil {
+		return func(string) *Snapshot { return nil }
+	}
+	events := map[string][]Shares{}
+	for _, e := range s.Events {
+		events[e.District] = append(events[e.District], e)
+	}
+	return func(district string) *Snapshot {
+		if district == "" {
+			return s.of("", k)
+		}
+		own := *s
+		own.Events = events[district]
+		return own.of(district, districtK)
+	}
 }
 
 // threshold returns the score in place k, or zero if that is empty.

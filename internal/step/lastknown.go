@@ -38,14 +38,15 @@ func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
 	}
-	before, describer := r.rehomed(r.Before), r.Before.Catalog.Describer(r.Rules)
+	before, describer := r.rehomed(r.Before).parts(r.k, r.Rules.DistrictK), r.Before.Catalog.Describer(r.Rules)
 	var all []Silenced
+	partOf := now.parts(r.k, r.Rules.DistrictK)
 	for district, k := range r.rankings() {
-		own, ranked := now.of(district, k), now
+		own, ranked := partOf(district), now
 		if district == "" {
 			ranked = own
 		}
-		all = append(all, r.silencedIn(district, describer, before.of(district, k), ranked, own.threshold(k))...)
+		all = append(all, r.silencedIn(district, describer, before(district), ranked, own.threshold(k))...)
 	}
 	return all
 }

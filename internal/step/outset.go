@@ -41,12 +41,15 @@ func (in Input) outset() *Outset {
 // firstScheme is keepDivided for a Rank that has done nothing yet.
 func (r *run) firstScheme(divided map[guard.Key]int64) error {
 	o := r.Outset
-	r.scheme, r.schemeOf = o.scheme, o.schemeOf
-	err := r.keepDivided(divided, 0)
-	if err == nil {
-		o.scheme, o.schemeOf = r.scheme, r.schemeOf
+	if parts := (schemeParts{r.catalog, len(divided)}); parts != o.schemeOf {
+		scheme, err := schemeOf(r.Rules, r.catalog, divided)
+		if err != nil {
+			return err
+		}
+		o.scheme, o.schemeOf = scheme, parts
 	}
-	return err
+	r.scheme, r.schemeOf = o.scheme, o.schemeOf
+	return r.keepDivided(divided, 0)
 }
 
 // trailSince returns a copy of the state's trail, from an epoch on.

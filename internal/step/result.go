@@ -7,6 +7,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -36,9 +37,12 @@ func (r *run) counted() *Result {
 		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events, Shown: r.shown,
 	}
 	describer := r.catalog.Describer(r.Rules)
+	descriptions := parallel.Map(r.shown, func(scored Scored) ranking.Description {
+		description, _ := describer.Describe(r.scheme.Events[scored.Index].ID)
+		return description
+	})
 	for i, scored := range r.shown {
-		id := r.scheme.Events[scored.Index].ID
-		description, _ := describer.Describe(id)
+		id, description := r.scheme.Events[scored.Index].ID, descriptions[i]
 		result.Events = append(result.Events, ranking.Event{
 			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: len(scored.Holders),
 			Trend: ranking.Unknown, Description: description, Photos: []ranking.Photo{},
@@ -60,7 +64,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	r.followTrail(changes, began)
 	snapshot := r.snapshot(changes)
 	result := r.counted()
-	setTrends(result.Events, r.trends(snapshot, "", r.k))
+	setTrends(result.Events, r.trends(snapshot.of("", r.k), r.Before.of("", r.k), overlapOf(snapshot, r.Before), r.k))
 	snapshot.Silenced, snapshot.Shelved = r.silenced(snapshot), r.shelved()
 	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
 

@@ -87,14 +87,6 @@ func (s *State) Scheme(r *rules.Rules) (*tally.Scheme, error) {
 	return schemeOf(r, s.Catalog, s.Divided)
 }
 
-func schemeOf(r *rules.Rules, c *catalog.Catalog, crowdedIn map[guard.Key]int64) (*tally.Scheme, error) {
-	divided := guard.Divided{}
-	for key := range crowdedIn {
-		divided[key] = true
-	}
-	return tally.NewScheme(r, c, divided)
-}
-
 func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	s := &Snapshot{Epoch: r.Epoch, Divided: r.crowdedIn, Rulings: len(r.Rules.Rulings), Plan: r.planned, Scopes: r.scopesToKeep()}
 	if !r.evidence.taken {

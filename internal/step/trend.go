@@ -7,10 +7,23 @@ import (
 	"crest/internal/step/catalog"
 )
 
+// overlap tells which producers of a ranking the one before had too, and which of that one's remain.
+type overlap struct {
+	stayed, remains []bool
+	isWhole         bool
+}
+
+// overlapOf is given a ranking, and the one before it, which may be nil.
+func overlapOf(now, before *Snapshot) overlap {
+	if before == nil {
+		return overlap{}
+	}
+	return overlap{alsoIn(now.Producers, before.Producers), alsoIn(before.Producers, now.Producers), slices.Equal(before.Producers, now.Producers)}
+}
+
 // trends compares each event of one ranking of k places, a district's or else the whole region's, with that ranking
 // in the epoch before. It goes by the producers that both have, so that a cloudlet's leaving or returning is no trend.
-func (r *run) trends(all *Snapshot, district string, k int) []ranking.Trend {
-	before, now := r.Before.of(district, k), all.of(district, k)
+func (r *run) trends(now, before *Snapshot, both overlap, k int) []ranking.Trend {
 	if before == nil && len(r.State.Ranked) == 0 {
 		return slices.Repeat([]ranking.Trend{ranking.New}, len(now.Events))
 	}
@@ -22,14 +35,12 @@ func (r *run) trends(all *Snapshot, district string, k int) []ranking.Trend {
 	for _, e := range before.Events {
 		earlier[e.ID] = e
 	}
-	sameProducers := slices.Equal(before.Producers, now.Producers)
-	stayed, remains := alsoIn(now.Producers, before.Producers), alsoIn(before.Producers, now.Producers)
 	for i, e := range now.Events {
 		was, ranked := earlier[e.ID]
-		score, old := e.from(stayed), was.from(remains)
+		score, old := e.from(both.stayed), was.from(both.remains)
 		switch {
 		case slices.Contains(now.Reshaped, e.ID.String()), 2*score < e.total(), 2*old < was.total():
-		case !ranked && !sameProducers && score < before.threshold(k): // It may have been there, unranked.
+		case !ranked && !both.isWhole && score < before.threshold(k): // It may have been there, unranked.
 		case !ranked, e.ClosedBy != was.ClosedBy:
 			trends[i] = ranking.New
 		case 10*score >= 11*old:

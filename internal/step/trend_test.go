@@ -26,7 +26,7 @@ func TestAnEventIsNewInTheRankingThatItEnters(t *testing.T) {
 		{"marsh", 1, []ranking.Trend{ranking.Rising}},
 		{"city", 1, []ranking.Trend{ranking.New}},
 	} {
-		if got := r.trends(now, c.district, c.k); !slices.Equal(got, c.want) {
+		if got := r.trends(now.of(c.district, c.k), r.Before.of(c.district, c.k), overlapOf(now, r.Before), c.k); !slices.Equal(got, c.want) {
 			t.Errorf("the top %d of %q has the trends %v, want %v", c.k, c.district, got, c.want)
 		}
 	}

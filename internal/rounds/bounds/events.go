@@ -22,8 +22,8 @@ func intervals(partials []*Partial, events int) ([]interval, []uint64) {
 		for _, e := range p.events {
 			lowers[e.Index] += e.Score
 		}
-		for i, known := range p.knownEvent {
-			if !known {
+		for i := 0; i < len(p.knownEvent) && p.eventFloor > 0; i++ {
+			if !p.knownEvent[i] {
 				totals[i].upper += p.eventFloor
 			}
 		}
