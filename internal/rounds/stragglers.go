@@ -17,6 +17,8 @@ import (
 // lastExchange is the time that a ranking keeps for a pull, after it has taken in its last straggler.
 const lastExchange = time.Second
 
+func (c *Coordinator) isLastCall(j *job) bool { return c.reached(c.publishBy(j).Add(-lastExchange)) }
+
 // stragglersToTake returns those that join the regular job now, after its cut.
 func (c *Coordinator) stragglersToTake(j *job) []*peer {
 	if j.learns || !c.now.Before(c.publishBy(j)) {
@@ -25,7 +27,7 @@ func (c *Coordinator) stragglersToTake(j *job) []*peer {
 	mayJoin := c.mayJoin(j)
 	ready := slices.DeleteFunc(without(c.peers, j.attempt.peers), func(p *peer) bool { return !mayJoin(p) || !c.hasAnswered(j, p) })
 	// Each joining runs the step again. Where that is dear, they join together.
-	if len(ready) > 0 && c.stepsAreDear() && c.awaitsStragglers(j) {
+	if len(ready) > 0 && c.stepsAreDear() && !c.isLastCall(j) && c.awaitsStragglers(j) {
 		return nil
 	}
 	return ready
@@ -60,7 +62,7 @@ func (c *Coordinator) holdsForStragglers(j *job) bool { return !j.learns && c.aw
 // awaitsStragglers reports whether one may yet answer in time.
 func (c *Coordinator) awaitsStragglers(j *job) bool {
 	mayJoin, resent := c.mayJoin(j), c.resentAt(j)
-	isDue, isLate := c.reached(c.cutOf(j).Add(c.inTime())), c.reached(c.publishBy(j).Add(-lastExchange))
+	isDue, isLate := c.reached(c.cutOf(j).Add(c.inTime())), c.isLastCall(j)
 	return slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		if !mayJoin(p) || c.hasAnswered(j, p) {
 			return false

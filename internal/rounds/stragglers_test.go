@@ -1,0 +1,61 @@
+package rounds
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// lateFleet has five cloudlets and epochs of a minute. Some answer for the second only so long after its end.
+func lateFleet(t *testing.T, late map[string]time.Duration) *idleFleet {
+	f := newIdleFleet(t, 5, epochsOf(time.Minute))
+	f.runUntil(119 * time.Second)
+	f.deaf = func(id string, epoch int64) bool { return f.clock.Before(f.settings.End(epoch).Add(late[id])) }
+	return f
+}
+
+func (f *idleFleet) hears(ids ...string) {
+	f.config.Link = func(id string) LinkState {
+		if slices.Contains(ids, id) {
+			return LinkState{WasHeard: true}
+		}
+		return LinkState{WasHeard: true, SilentFor: time.Hour}
+	}
+}
+
+func TestARankingWaitsForAStragglerOnlyWhileItIsHeard(t *testing.T) {
+	for heard, want := range map[string][][2]int{"p1": {{5, 0}}, "p0": {{4, 1}, {5, 0}}} {
+		f := lateFleet(t, map[string]time.Duration{"p1": 2 * time.Second})
+		f.hears(heard)
+		if f.runUntil(125 * time.Second); !slices.Equal(f.sizes(1), want) {
+			t.Errorf("while %s is heard, the revisions have %v producers and missing", heard, f.sizes(1))
+		}
+	}
+}
+
+func TestALinkThatIsAlwaysLateHoldsUpOneRanking(t *testing.T) {
+	f := lateFleet(t, map[string]time.Duration{"p1": 8 * time.Second})
+	f.hears("p1")
+	f.runUntil(250 * time.Second)
+	for _, r := range f.published {
+		limit := 1500 * time.Millisecond
+		if r.Epoch == f.epoch(1) {
+			limit = publishBy - lastExchange
+		}
+		if delay := r.PublishedAt.Sub(r.EndsAt); r.Revision == 1 && delay > limit {
+			t.Errorf("epoch %d came after %v", r.Epoch-f.epoch(0), delay)
+		}
+	}
+}
+
+// Both lag. The time of p2 is then put off, as by a queue, so the ranking waits for it until it is due.
+func TestAStragglerThatWaitsForCompanyIsNotLeftOut(t *testing.T) {
+	f := lateFleet(t, map[string]time.Duration{"p1": 1300 * time.Millisecond, "p2": time.Minute})
+	f.noteComputing(time.Second)
+	f.runUntil(121300 * time.Millisecond)
+	f.byID["p2"].link.asked[0].lagsAt = benchStart.Add(130 * time.Second)
+	f.byID["p2"].link.asked[0].deadline = benchStart.Add(130 * time.Second)
+	if f.runUntil(125 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{4, 1}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+	}
+}
