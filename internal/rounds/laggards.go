@@ -127,6 +127,9 @@ func (a *attempt) foresee(p *peer, q *question) {
 	if !q.lags(c.now) && (silent || early && a.job.learns && !p.missingSince.IsZero()) {
 		q.lagsAt = c.now
 	}
+	if isDue := a.job == c.regular && c.reached(c.settings.End(a.in.Epoch).Add(c.inTime())); silent && isDue {
+		q.deadline = c.now
+	}
 	if silent && c.reached(q.deadline.Add(-2*p.crossing(q.replyBytes))) && c.reached(c.now.Add(patience-silence)) {
 		q.deadline = c.now
 	}

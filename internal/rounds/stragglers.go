@@ -49,11 +49,25 @@ func (c *Coordinator) mayJoin(j *job) func(*peer) bool {
 // hasAnswered reports whether a straggler has given what the others were first asked for.
 func (c *Coordinator) hasAnswered(j *job, p *peer) bool {
 	lags := func(q *question) bool { return q.Epoch == j.epoch && q.lags(c.now) }
-	return p.pushed(j.epoch) && !j.attempt.lacksSamplesOf(p) && p.available(j.epoch, c.now) && !slices.ContainsFunc(p.link.asked, lags)
+	return p.pushed(j.epoch) && j.attempt.sampleOwedBy(p) == nil && p.available(j.epoch, c.now) && !slices.ContainsFunc(p.link.asked, lags)
 }
 
-func (a *attempt) lacksSamplesOf(p *peer) bool {
-	return a.in.Prepares && len(p.epochs[a.in.Epoch].loads) == 0
+// sampleOwedBy returns the question for a sample that the attempt has of its producers and not of a straggler,
+// or nil. One that joined without it would lag at once, and be dropped again.
+func (a *attempt) sampleOwedBy(p *peer) *question {
+	k, r := p.epochs[a.in.Epoch], a.in.Rules
+	if !a.in.Prepares || k.whole != nil {
+		return nil
+	}
+	if len(k.loads) == 0 {
+		return a.c.loadQuestion(p, r, tally.Query{At: tally.Early, Stride: a.in.Stride()})
+	}
+	for _, q := range a.sampled.early {
+		if !k.hasSample(keyOf(sampleOf(p, r, q), q.Unmatched), q) {
+			return sampleQuestion(p, k, r, q)
+		}
+	}
+	return nil
 }
 
 // holdsForStragglers reports whether the regular job's finished step must wait for some.
@@ -145,8 +159,10 @@ func (c *Coordinator) askLeftOut(j *job) {
 		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
 			q = j.pushFor(p, a.in.Rules)
 		}
-		if q == nil && k.hasCut && a.lacksSamplesOf(p) && p.asking(j.epoch, message.OfAllVotes) == nil {
-			q = c.loadQuestion(p, a.in.Rules, tally.Query{At: tally.Early, Stride: a.in.Stride()})
+		if q == nil && k.hasCut {
+			if sample := a.sampleOwedBy(p); sample != nil && p.asking(j.epoch, sample.Topic()) == nil {
+				q = sample
+			}
 		}
 		if q != nil && k.whole == nil && p.link.holds(k.vocabulary) {
 			q.aside = true
