@@ -98,7 +98,8 @@ func (j *judge) checkTimeliness() {
 		from := r.Value.Sent.Add(-j.Rejoin())
 		upgrades := func(f Fault) bool { return f.Kind == Upgrade && f.From.Before(r.At) && f.To.After(from) }
 		hasRanked := len(j.ledger) > 0 && j.ledger[0].seen.Before(from)
-		if hasRanked && j.faulty(j.Hubs, from, r.At) == 0 && !slices.ContainsFunc(j.Faults, upgrades) {
+		// In virtual time, a query ends at the very moment at which its hub is killed.
+		if hasRanked && j.faulty(j.Hubs, from, r.At.Add(time.Nanosecond)) == 0 && !slices.ContainsFunc(j.Faults, upgrades) {
 			j.fail(OnDemand, "%s gave no answer to %+v from %s to %s, though no hub had a fault: %s", r.Hub, r.Value.Asked, clock(r.Value.Sent), clock(r.At), r.Value.Cause)
 		}
 	}
