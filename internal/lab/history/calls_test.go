@@ -78,3 +78,27 @@ func TestALostWordIsExcusedOnlyLongBeforeItsCallOrLongAfterItsClosing(t *testing
 		}
 	}
 }
+
+func TestOnlyAFloodsRepeatMayTravelAsACount(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlier, nextScene int
+		nextShows, folded  bool
+	}{
+		"a flood's repeat":     {8, 0, true, true},
+		"too few for a flood":  {7, 0, true, false},
+		"other words":          {8, 1, true, false},
+		"its repeat is hidden": {8, 0, false, false},
+	} {
+		all, rows := map[uint64]saved{21: {Report: &Report{Reporter: "ana", Scene: c.nextScene}}}, map[receipt][][]CallPast{}
+		for seq := range uint64(c.earlier + 1) {
+			all[20-seq] = saved{Report: &Report{Reporter: "ana"}}
+		}
+		if c.nextShows {
+			rows[receipt{"a", 21}] = [][]CallPast{nil}
+		}
+		j := &judge{logs: map[string][]*log{"a": {{saved: all}}}}
+		if got := j.isFoldedRepeat(receipt{"a", 20}, all[20], rows); got != c.folded {
+			t.Errorf("%s: it is excused: %t", name, got)
+		}
+	}
+}

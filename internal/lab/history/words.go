@@ -98,8 +98,26 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 		if s.Reporter == "" || isWitness(s.Report) || !slices.ContainsFunc(calls[s.Reporter], isFollowed) {
 			continue
 		}
-		if j.verdict.LaterWords++; rows[at] == nil {
+		if j.verdict.LaterWords++; rows[at] == nil && !j.isFoldedRepeat(at, s, rows) {
 			j.fail(Called, "%s lacks %s, which the caller %s wrote at %s as seq %d", r.Hub, s.ID, s.Reporter, at.cloudlet, at.seq)
 		}
 	}
+}
+
+// isFoldedRepeat reports whether a message may have travelled as a count. Its sender must have sent so many that it
+// may be a flood, and a later message that says the same must be in a row.
+func (j *judge) isFoldedRepeat(at receipt, word saved, rows map[receipt][][]CallPast) bool {
+	const floodAfter = 8
+	earlier, isRepeated := 0, false
+	for seq, other := range j.logs[at.cloudlet][0].saved {
+		saysTheSame := other.Scene == word.Scene && other.Denies == word.Denies && other.Call == word.Call && other.Aside == word.Aside
+		switch {
+		case other.Reporter != word.Reporter:
+		case seq < at.seq:
+			earlier++
+		case saysTheSame && rows[receipt{at.cloudlet, seq}] != nil:
+			isRepeated = true
+		}
+	}
+	return earlier >= floodAfter && isRepeated
 }
