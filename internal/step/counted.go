@@ -56,7 +56,9 @@ func (r *run) wasCounted(item *learn.Evidence) bool {
 
 // noteLastRanking adds to the trail what the sample shows of the latest ranking, which was counted under a scheme.
 func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) error {
-	if len(r.unnoted) == 0 || !r.evidence.taken {
+	// As followTrail does, a revision leaves the districts' reports to the Learn that is to come.
+	leavesThem := r.districts != nil && !r.learning && r.current() && !r.Regular()
+	if len(r.unnoted) == 0 || !r.evidence.taken || leavesThem {
 		return nil
 	}
 	s, err := scheme(r.Rules)
