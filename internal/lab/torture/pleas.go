@@ -54,6 +54,35 @@ func (r *run) timeTick(ctx context.Context, report *history.Report) {
 		})
 	}
 	asking.Wait()
+	// It has no row of its own if it has joined that of another of its sender's calls.
+	if !shown.Load() {
+		for _, id := range r.otherRowsOf(report) {
+			for _, reader := range r.readers {
+				asking.Go(func() {
+					var row callRow
+					_ = reader.get(context.WithoutCancel(ctx), "/v1/calls/"+id, &row) // Most reports have no row.
+					for _, past := range row.History {
+						if past.Producer == arrival.Cloudlet && past.Seq == arrival.Seq {
+							shown.Store(true)
+						}
+					}
+				})
+			}
+		}
+		asking.Wait()
+	}
 	arrival.Shown = shown.Load()
 	note(r, &r.record.Arrivals, arrival)
+}
+
+// otherRowsOf returns the IDs of the rows that the other reports of a report's sender may have begun.
+func (r *run) otherRowsOf(report *history.Report) (ids []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range r.record.Reports {
+		if other != report && other.Reporter != "" && other.Reporter == report.Reporter && other.Seq() > 0 {
+			ids = append(ids, fmt.Sprintf("C-%s-%d", other.Cloudlet, other.Seq()))
+		}
+	}
+	return ids
 }
