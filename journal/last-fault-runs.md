@@ -28,6 +28,9 @@ Each had 200 s, districts, carrying and corrections, and [the reviewed checker](
 | 3 | 4922 | One row of `last_known` |
 | 3 | 4923 | The cluster had not settled when the run stopped waiting |
 
+**Later, the row of `last_known`.** The record of 4922 was not kept, so that row cannot be traced. The check that failed went by the later, complete revision: it asked for a row for any heavy event of that one. An event that is heavy only by a missing cloudlet's *new* reports fails it, though no hub can know of those.
+That check has since been joined by two that go by the shares which the missing cloudlets had. Seed 4922 ran again under all three, for 200 s with three hubs, districts and mirrors, and none of its 56,397 checks failed. Neither had 3,000 earlier checks of such rows. So the check is the likely cause, which is not proved.
+
 ## The daily case against 2a105fa
 
 Seed 5501 ran three times for each build, alternately, on 32 idle cores (`--epoch 15s --warmup 2 --photo-share 0`). Every ranking was right.
