@@ -86,7 +86,7 @@ func TestLiveShowsTheGravestScenesAndSoundsForANewOne(t *testing.T) {
 	h.Call("p21", house(64, h.Now(), plight.Plight{Signs: plight.Trapped | plight.Dying, People: 64}))
 	b.until("sounds > 0")
 	b.click("nav a", "Live")
-	b.sees("#gravest li.ringing:first-child", "64 Elm Street", "64 people")
+	b.sees("#gravest li.ringing:first-child", "64 Elm Street", "64 people · may be dying")
 	b.screenshot("alarm.png")
 	b.click("#sound", "Silence")
 	b.until("!$('#gravest .ringing')")

@@ -27,10 +27,13 @@ export async function fetchGravest(board, district) {
 export const scenesAddress = (query) => `#/scenes/${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
 
 /**
- * Gives why a scene is urgent. Its wait has a place of its own.
+ * Gives why a scene is urgent. Its wait has a place of its own, and its people come first, since a long line is cut short.
  * @param {{reasons: string[], report?: string}} scene
  */
-export const reasonsOf = ({ reasons, report }) => present([report === "nobody-found" && "a crew found nobody", ...reasons.filter((r) => r !== "long wait")]).join(" · ");
+export function reasonsOf({ reasons, report }) {
+  const isCount = (/** @type {string} */ reason) => reason.endsWith(" people");
+  return present([report === "nobody-found" && "a crew found nobody", ...reasons.filter(isCount), ...reasons.filter((r) => !isCount(r) && r !== "long wait")]).join(" · ");
+}
 
 /**
  * @param {Board} board
