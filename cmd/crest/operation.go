@@ -58,6 +58,7 @@ func operationStartCommand(hub *hubFlags) *cobra.Command {
 			if _, err := persist(cmd.Context(), hub, func(c *client.Client) (*operation.Listed, error) { return c.StartOperation(cmd.Context(), asked) }); err != nil {
 				return err
 			}
+			cmd.PrintErrln("The hubs have begun it. Waiting for the cloudlets…")
 			sleep.For(cmd.Context(), clockSlack)
 			o, err := awaitNodes(cmd.Context(), hub, asked.Name, "running", wait)
 			if err != nil {
@@ -66,6 +67,9 @@ func operationStartCommand(hub *hubFlags) *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "%q is running, as %s.\n", o.Name, map[bool]string{true: "a drill", false: "a real operation"}[o.Drill])
 			if len(o.Unreached) > 0 {
 				fmt.Fprintf(cmd.OutOrStdout(), "These cloudlets follow when they are next in reach: %s\n", strings.Join(o.Unreached, ", "))
+			}
+			if len(o.Unreached) > 0 && o.Drill {
+				fmt.Fprintln(cmd.OutOrStdout(), "Until then their forms may not say that this is an exercise, so take their calls for real.")
 			}
 			return nil
 		},

@@ -30,6 +30,7 @@ func operationPurgeCommand(hub *hubFlags) *cobra.Command {
 			if _, err := persist(cmd.Context(), hub, func(c *client.Client) (*operation.Listed, error) { return c.PurgeOperation(cmd.Context(), args[0], by) }); err != nil {
 				return err
 			}
+			cmd.PrintErrln("The purge is on record. Waiting for the nodes…")
 			o, err := awaitNodes(cmd.Context(), hub, args[0], "purged", wait)
 			if err != nil {
 				return err

@@ -151,7 +151,9 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { log.KeepErasing(ctx, carrier.WithPreviews{Store: log}.Drop); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
-	group.Go(func() error { return health.stopAtNextOperation(ctx) })
+	group.Go(func() error {
+		return health.stopAtNextOperation(ctx, operations, cfg.Post != nil && cfg.Post.Listen != "")
+	})
 	group.Go(func() error { return health.proveRelease(ctx) })
 	if cfg.Mirror != nil {
 		group.Go(func() error { health.keeper.OfferReleases(ctx, releases); return nil })

@@ -27,6 +27,9 @@ var ofOneOperation = []string{
 func enterOperation(log *store.Store, settings rules.Settings) (operation.Operation, error) {
 	list, _ := log.Operations()
 	running := list.Running()
+	if err := operation.RemoveAfterPurge(log.Dir(), LocalDir, list); err != nil {
+		return running, err
+	}
 	return running, operation.Enter(log.Dir(), running.ID, func(operation.ID) error {
 		slog.Info("the cloudlet follows a new operation", "name", running.Title(), "drill", running.Drill)
 		return errors.Join(outbox.KeepOnly(log.Dir(), homeward.Outlasting(list, settings)), removeAll(log.Dir(), ofOneOperation))
@@ -67,11 +70,12 @@ func (h *health) followOperations(ctx context.Context, order operation.Order) (o
 	return reply, nil
 }
 
-// stopAtNextOperation also serves a log that has learnt of one from its mirror.
-func (h *health) stopAtNextOperation(ctx context.Context) error {
+// stopAtNextOperation also serves a log that has learnt of one from its mirror. A post stops at a purge too,
+// since a neighbour that had yet to follow may have left calls at its desk.
+func (h *health) stopAtNextOperation(ctx context.Context, began operation.List, isPost bool) error {
 	for {
 		list, changed := h.log.Operations()
-		if list.Running().ID != h.operation.ID {
+		if list.Running().ID != h.operation.ID || isPost && !began.Covers(list) {
 			return errNextOperation
 		}
 		select {

@@ -149,6 +149,16 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r.wantText("/v1/operations/unnamed/calls?state=closed", closed)
 }
 
+func TestADrillNeverSwallowsARealPlea(t *testing.T) {
+	r := start(t, plan{epoch: "10s"})
+	r.await("every cloudlet is counted", func(p published) bool { return p.Complete })
+	heal := cut(r, far)
+	plea := r.call(household(0, attic))
+	r.refuses("may have pleas that wait at p2", "operation", "start", "spring", "--drill")
+	heal()
+	r.wantCalls(map[string]call.State{plea: call.Open})
+}
+
 func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {
 	const secret, phone = "Zebulon Quagmire", "+1 504 555 0199"
 	for _, hubs := range []int{1, 3} {

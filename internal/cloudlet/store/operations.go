@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"crest/internal/base/wire"
-	"crest/internal/cloudlet/clock"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
@@ -162,18 +161,14 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		if o.ID <= was.Operations.Running().ID {
 			continue
 		}
-		var next share
-		var err error
-		ended, handover := now.scopeOf(now.Operations[i-1].ID), order.Handovers[o.ID]
-		if now.Operations[i-1].Drill {
-			next, err = s.shareAfterDrill(ctx, o, order)
-		} else {
-			next, err = s.shareAfterReal(ended, handover, mayBePlea)
+		handover, isKnown := order.Handovers[o.ID]
+		if !isKnown {
+			handover.Drift = o.Drift
 		}
+		next, err := s.shareAfter(ctx, now.scopeOf(now.Operations[i-1].ID), o.ID, handover, mayBePlea)
 		if err != nil {
 			return err
 		}
-		next.Operation, next.Floor = o.ID, max(next.Floor, ended.Floor)
 		now.Shares = append(now.Shares, next)
 	}
 	defer s.awaitTwin()
@@ -187,35 +182,31 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 	})
 }
 
-// shareAfterDrill leaves to a drill only what was surely saved before its end.
-func (s *Store) shareAfterDrill(ctx context.Context, next operation.Operation, order operation.Order) (share, error) {
-	drift := next.Drift
-	if handover, known := order.Handovers[next.ID]; known {
-		drift = handover.Drift
-	}
-	floor, err := s.cutAt(ctx, clock.StampOf(next.ID.Time().Add(-drift)), (*clock.Timeline).StampOf)
-	if errors.Is(err, ErrNoClock) { // Reports whose time is in doubt lie after it.
-		err = nil
-	}
-	return share{Floor: floor}, err
-}
-
-// shareAfterReal leaves to a real operation only what it has counted. Calls that are carried over, or that the hubs may lack, are kept.
-func (s *Store) shareAfterReal(ended scope, h operation.Handover, mayBePlea func(*report.Report) bool) (share, error) {
+// shareAfter leaves to a drill only what was surely saved before its end, and to a real operation only what it has counted.
+// Real calls that are carried over, or that the hubs may lack, are kept.
+func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, mayBePlea func(*report.Report) bool) (share, error) {
 	if hash, err := s.Hash(h.Cut); errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash {
-		h = operation.Handover{} // The hubs knew another log.
+		h = operation.Handover{Drift: h.Drift} // The hubs knew another log.
 	} else if err != nil {
 		return share{}, err
 	}
-	next, callers := share{Floor: min(max(h.Counted, ended.Floor), s.Head())}, map[string]bool{}
-	from := h.Sent
-	for _, seq := range h.Carried {
-		from = min(from, max(seq, 1)-1)
+	last, floor := ended.known.Running(), min(h.Counted, s.Head())
+	if last.Drill {
+		var err error
+		// Reports whose time is in doubt lie after the cut.
+		if floor, err = s.CutAt(ctx, id.Time().Add(-h.Drift)); err != nil && !errors.Is(err, ErrNoClock) {
+			return share{}, err
+		}
 	}
-	carried := slices.Sorted(slices.Values(h.Carried))
+	next, callers := share{Operation: id, Floor: max(floor, ended.Floor)}, map[string]bool{}
+	from, carried := h.Sent, slices.Sorted(slices.Values(h.Carried))
+	if len(carried) > 0 {
+		from = min(from, max(carried[0], 1)-1)
+	}
 	err := s.scanIn(ended, from, next.Floor, func(saved Saved) error {
 		_, isCarried := slices.BinarySearch(carried, saved.Seq)
-		if r := &saved.Report; isCarried || saved.Seq > h.Sent && (callers[r.Reporter] || mayBePlea(r)) {
+		mayLackIt := saved.Seq > h.Sent && (!last.Drill || ended.known.WasRealBefore(last.ID, saved.Received))
+		if r := &saved.Report; isCarried || mayLackIt && (callers[r.Reporter] || mayBePlea(r)) {
 			next.Kept, callers[r.Reporter] = append(next.Kept, saved.Seq), r.Reporter != ""
 		}
 		return nil

@@ -33,6 +33,7 @@ type plainDivision struct {
 	followed int
 	texts    []string
 	in       [][]operation.ID
+	isReal   []bool
 	// counted and sent are how far the hubs have got with the log.
 	counted, sent uint64
 }
@@ -60,6 +61,7 @@ func (m *plainDivision) save(*rapid.T) {
 	if must(m, err); repeated || seq != uint64(len(m.texts)+1) {
 		m.Fatalf("%q got the seq %d", text, seq)
 	}
+	m.isReal = append(m.isReal, !m.order.List.Running().Drill)
 	m.texts, m.in = append(m.texts, text), append(m.in, []operation.ID{m.order.List.Running().ID})
 }
 
@@ -78,14 +80,14 @@ func (m *plainDivision) begin(t *rapid.T) {
 	h.Hash, _ = m.store.Hash(h.Cut)
 	for i, in := range m.in {
 		seq, isPlea := uint64(i+1), strings.HasPrefix(m.texts[i], "plea")
-		if ended.Drill || !slices.Contains(in, ended.ID) {
+		if !m.isReal[i] || !slices.Contains(in, ended.ID) {
 			continue
 		}
 		isCarried := isPlea && seq <= m.sent && rapid.Bool().Draw(t, "carried")
 		if isCarried {
 			h.Carried = append(h.Carried, seq)
 		}
-		if seq > m.counted {
+		if isOnlyACall := len(in) > 1; seq > m.counted && !ended.Drill && !isOnlyACall {
 			m.in[i] = []operation.ID{next.ID}
 		} else if isCarried || isPlea && seq > m.sent {
 			m.in[i] = append(in, next.ID)

@@ -28,6 +28,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
@@ -46,6 +47,8 @@ type Desk struct {
 	Trunk *Trunk
 	// HasOwnCalls, if set, reports whether a cloudlet has sent its own desk the calls that it had when that opened.
 	HasOwnCalls func() bool
+	// Operations keeps out the calls of an ended drill, which a cloudlet sends until it has followed.
+	Operations operation.List
 	// HasMirror means that a mirror keeps a copy of the Outbox.
 	HasMirror bool
 	// API needs only Hub, Tokens, Now, Cluster, Basemap and WasSeen.

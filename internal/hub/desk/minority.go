@@ -144,7 +144,7 @@ func (m *Minority) workAlone(ctx context.Context, dir string, options api.Option
 	state.Catalog = WithOwnEvents(state.Catalog, dir)
 	d := &Desk{
 		Dir: dir, Seed: ledger.Seed{Rules: newest, State: state, Fleet: m.Ledger.Fleet(), Of: m.Ledger}, Outbox: m.Outbox,
-		Port: m.Members.Port.Aside(), Trunk: &Trunk{m.Ledger, m.Calls}, OutKbps: m.Config.OutKbps,
+		Port: m.Members.Port.Aside(), Trunk: &Trunk{m.Ledger, m.Calls}, OutKbps: m.Config.OutKbps, Operations: m.Ledger.Operations(),
 		API: api.Options{Hub: options.Hub, Tokens: options.Tokens, Cluster: options.Cluster, Basemap: options.Basemap, Now: func() time.Time { return now }},
 	}
 	return d.Run(ctx, func() { m.front.Show(d) })

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"crest/internal/model/call"
-	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -270,26 +269,4 @@ func (m *memory) lineageAtBeginning() Lineage {
 		return Lineage{m.ends[i].Facts, m.ends[i].Digest}
 	}
 	return Lineage{}
-}
-
-// withoutEndedDrills leaves out the messages and the decision that a node has brought from a drill that is over.
-// A message that stands for others stays, since those may be later.
-func (m *memory) withoutEndedDrills(e *call.Entry) *call.Entry {
-	list := m.operations.list
-	if len(list) == 0 {
-		return e
-	}
-	isPlayed := func(c call.Call) bool { return c.More == 0 && list.WasDrill(c.Received) }
-	kept := *e
-	kept.Quotes = slices.DeleteFunc(slices.Clone(e.Quotes), func(q *call.Quote) bool { return isPlayed(q.Call) })
-	kept.Deliveries = slices.Clone(e.Deliveries)
-	for i, d := range kept.Deliveries {
-		if slices.ContainsFunc(d.Calls, isPlayed) {
-			kept.Deliveries[i].Calls = slices.DeleteFunc(slices.Clone(d.Calls), isPlayed)
-		}
-	}
-	if d := e.Decision; d != nil && homeward.IsOfAnEndedDrill(d, list) {
-		kept.Decision = nil
-	}
-	return &kept
 }

@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,6 +45,9 @@ func folderOf(hubDir string, id operation.ID) string {
 
 // Enter readies a hub's folder for the operation that its ledger holds, before anything else there is opened.
 func Enter(dir string, l *ledger.Ledger) error {
+	if err := operation.RemoveAfterPurge(dir, cloudlet.LocalDir, l.Operations()); err != nil { // Any hub that can have a desk restarts at a purge.
+		return err
+	}
 	return operation.Enter(dir, l.Operation().ID, func(was operation.ID) error {
 		err := outbox.KeepOnly(dir, homeward.Outlasting(l.Operations(), l.FirstRules().Settings))
 		gallery, kept := filepath.Join(dir, diskspace.GalleryDir), folderOf(dir, was)
@@ -68,6 +69,9 @@ type Service struct {
 	Ledger   *ledger.Ledger
 	Calls    *calls.Register
 	Clock    *fleetclock.Clock
+
+	// Silent is what RollCall returns.
+	Silent func(context.Context, []string) ([]string, error)
 
 	reading reading
 }
@@ -116,14 +120,9 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	if s.Clock.Doubting() { // Its time would put reports on the wrong side of the switch.
 		return ended, errUnsureOfTime
 	}
-	left, err := s.Calls.Unfinished(ctx, !ended.Drill && !r.Drill)
+	left, err := s.callsToCarry(ctx, ended, r)
 	if err != nil {
-		return ended, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
-	}
-	if !ended.Drill {
-		if err := s.checkRealEnd(r, left.Rows); err != nil {
-			return ended, err
-		}
+		return ended, err
 	}
 	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
 	now := s.Clock.Now()
@@ -138,44 +137,6 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 		err = fmt.Errorf("%w: %w; try again", ledger.ErrUnavailable, err)
 	}
 	return b.Operation, err
-}
-
-// checkRealEnd refuses to leave a real plea behind, or to let one pass for an actor's.
-func (s *Service) checkRealEnd(r operation.Request, open int) error {
-	refuse := func(format string, args ...any) error {
-		return &ledger.Conflict{Reason: fmt.Sprintf("the real operation %q ", s.Ledger.Operation().Title()) + fmt.Sprintf(format, args...)}
-	}
-	switch {
-	case open > 0 && r.Drill:
-		return refuse("has calls that are not closed (%d); close them before a drill", open)
-	case open > 0 && !r.Carry:
-		return refuse("has calls that are not closed (%d); close them, or give --carry to take them into the new operation", open)
-	case !r.Drill:
-		return nil
-	}
-	_, waiting := s.Calls.Counts()
-	away := slices.Collect(maps.Keys(waiting))
-	if latest := s.Ledger.Latest(); latest != nil {
-		marks, running := s.Ledger.Marks(), s.Ledger.FirstRules().Settings.EpochOf(s.Clock.Now())
-		for _, m := range latest.Missing {
-			member, _ := s.Ledger.Member(m.ID)
-			if _, hasRun := marks[m.ID]; hasRun && !member.Revoked && !member.RetiredBy(running) {
-				away = append(away, m.ID)
-			}
-		}
-	}
-	if slices.Sort(away); len(away) > 0 {
-		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back or retire them, and wait for a ranking", someOf(slices.Compact(away)))
-	}
-	return nil
-}
-
-func someOf(ids []string) string {
-	const most = 10
-	if len(ids) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(ids[:most], ", "), len(ids)-most)
-	}
-	return strings.Join(ids, ", ")
 }
 
 func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]operation.Handover {

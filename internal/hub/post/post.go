@@ -143,6 +143,7 @@ func (p *post) work(ctx context.Context) (err error) {
 		Hub: cfg.ID, Now: clock.Now, WasSeen: p.site.WasSeen, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
 		Cluster: func() api.Identity { return api.Identity{ID: config.ClusterID(cfg.Cluster, cfg.HubKeys)} },
 	}}
+	d.Operations, _ = p.site.Log.Operations()
 	head := p.site.Log.Head()
 	d.HasOwnCalls = func() bool { return p.site.HasSentOwnCalls(head) }
 	d.Seed = ledger.Seed{Rules: known.rules, State: known.start(p.dir, clock.Now(), p.site.Outbox.Events()), Fleet: p.fleet(self, known)}

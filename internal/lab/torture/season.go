@@ -218,7 +218,6 @@ func (s *season) start(ctx context.Context, dice *rand.Rand, faults *sync.WaitGr
 		s.hushed.Store(true)
 		s.sending.Unlock()
 		defer s.hushed.Store(false)
-		sleep.For(ctx, s.epoch()+time.Minute) // A cloudlet that is away by now is missing from a ranking.
 	}
 	for struck := false; ctx.Err() == nil; struck = true {
 		for mark, id := range s.readCalls(ctx, ended) {

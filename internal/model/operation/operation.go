@@ -133,6 +133,11 @@ func (l List) WasDrill(t time.Time) bool {
 	return found
 }
 
+// WasRealBefore reports whether a time lies in a real operation before some other.
+func (l List) WasRealBefore(id ID, t time.Time) bool {
+	return !t.IsZero() && t.Before(id.Time()) && !l.WasDrill(t)
+}
+
 // Purged lists the operations whose records are to be deleted.
 func (l List) Purged() (ids []ID) {
 	for _, o := range l {

@@ -1,0 +1,99 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/edge"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/model/call"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/operation"
+)
+
+const (
+	// A roll call waits rollPatience for a cloudlet. It lasts at least pleaTime, in which a plea that was saved before it comes over a sound link.
+	rollPatience, pleaTime = 12 * time.Second, 4 * time.Second
+
+	rollCall peers.Method[[]string, []string] = "/roll-call"
+)
+
+// RollCall returns a function that asks some cloudlets now, through the leader, and names those that do not answer.
+func RollCall(router *edge.Router) func(context.Context, []string) ([]string, error) {
+	return edge.AtLeader(router, rollCall, rollPatience, func(ctx context.Context, links *edge.Links, ids []string) ([]string, error) {
+		var asking sync.WaitGroup
+		silent := slices.Clone(ids)
+		asking.Go(func() { sleep.For(ctx, pleaTime) })
+		for i, id := range ids {
+			asking.Go(func() {
+				for ; ctx.Err() == nil; sleep.For(ctx, firstPause) {
+					if _, err := links.Ask(ctx, id, dispatch.Operations, []byte("{}")); err == nil { // An empty order changes nothing.
+						silent[i] = ""
+						return
+					}
+				}
+			})
+		}
+		asking.Wait()
+		return slices.DeleteFunc(silent, func(id string) bool { return id == "" }), nil
+	})
+}
+
+// callsToCarry refuses to leave a real plea behind, or to let one pass for an actor's.
+func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r operation.Request) (left calls.Unfinished, err error) {
+	refuse := func(format string, args ...any) (calls.Unfinished, error) {
+		return left, &ledger.Conflict{Reason: fmt.Sprintf("the real operation %q ", ended.Title()) + fmt.Sprintf(format, args...)}
+	}
+	const closeBeforeADrill = "has calls that are not closed (%d); close them before a drill"
+	var silent []string
+	if counts, _ := s.Calls.Counts(); r.Drill && !ended.Drill && counts.Open+counts.Acknowledged > 0 {
+		return refuse(closeBeforeADrill, counts.Open+counts.Acknowledged)
+	} else if r.Drill && !ended.Drill {
+		silent, err = s.Silent(ctx, s.inService())
+	}
+	left, failure := s.Calls.Unfinished(ctx, ended.Drill && ended.ID != 0 || !ended.Drill && !r.Drill)
+	_, waiting := s.Calls.Counts()
+	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
+	switch err = errors.Join(err, failure); {
+	case err != nil:
+		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+	case ended.Drill: // A real call may have come just too late for the operation before.
+		list := s.Ledger.Operations()
+		left.Messages, left.Decisions = slices.DeleteFunc(left.Messages, func(q *call.Quote) bool { return !list.WasRealBefore(ended.ID, q.Received) }), nil
+	case left.Rows > 0 && r.Drill:
+		return refuse(closeBeforeADrill, left.Rows)
+	case left.Rows > 0 && !r.Carry:
+		return refuse("has calls that are not closed (%d); close them, or give --carry to take them into the new operation", left.Rows)
+	case r.Drill && len(silent) > 0:
+		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back, or retire them", someOf(silent))
+	}
+	return left, nil
+}
+
+// inService names the cloudlets that some ranking has counted, and that are still in the fleet.
+func (s *Service) inService() (ids []string) {
+	marks, running := s.Ledger.Marks(), s.Ledger.FirstRules().Settings.EpochOf(s.Clock.Now())
+	for _, m := range s.Ledger.Fleet() {
+		if _, hasRun := marks[m.ID]; hasRun && !m.Revoked && !m.RetiredBy(running) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func someOf(ids []string) string {
+	const most = 10
+	if len(ids) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(ids[:most], ", "), len(ids)-most)
+	}
+	return strings.Join(ids, ", ")
+}
