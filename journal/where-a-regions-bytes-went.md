@@ -41,6 +41,7 @@ One first ranking lacked a healthy cloudlet, which was on parts and had been ask
 | The daily case sent 43% more | It turned quiet in one empty epoch, and a link kept its kind for three | Only a busy link keeps its kind. |
 | Pleas on 12,000 bytes: revisions came 5 to 8 s later than before quiet cloudlets | 200 votes an epoch took half of the budget. The cloudlet was then missing, and the hub reconsidered only those that it had counted. | It reconsiders all, and one cut's votes may take a third of the budget. In the simulator the votes fell from 23 KB to 0.5. |
 | Without districts, a sixth of a thin fleet was busy at twice the bytes | A window could have only 100 votes, so that a new leader gets it in one flight | 300 where a successor is briefed. We tried 300 everywhere, and a leader that started from nothing took 2.6 s in place of 2.0. |
+| A new leader of 30 cloudlets waited 5.6 s for the busiest | Under a light load a busy cloudlet is asked for all its votes, and only a quiet one's are passed to the successor | Its window no longer makes it busy there. In the simulator that ranking took 3.9 s, and now under 1.3. |
 | The catalog's cost was taken at four times its bytes | Entries were counted before their coding | Measured: a quarter. |
 
 ## Against the text

@@ -79,6 +79,9 @@ func (c *Coordinator) mostHeld(p *peer) uint64 {
 // rare. Or they must be no more than a few epochs' changes to the catalog.
 func (c *Coordinator) largestWindow(p *peer) uint64 {
 	const fewEpochs = 4
+	if c.config.Brief != nil && c.dense { // A busy one's votes are then all asked for too, and no successor has them.
+		return c.mostHeld(p)
+	}
 	bytes := uint64(firstWindow * 2 / 3)
 	if c.config.Brief != nil {
 		bytes = 2 * firstWindow

@@ -154,6 +154,24 @@ func TestNeitherANewLeaderNorANewLinkAsksForVotesAgain(t *testing.T) {
 	}
 }
 
+// In so light a fleet the hub asks a busy cloudlet for all of its votes, so a new leader would ask for them again.
+func TestTheBusiestCloudletOfALightFleetHoldsUpNoNewLeader(t *testing.T) {
+	t.Parallel()
+	s := thin(t, 7)
+	busiest := &s.Fleet.Producers[0]
+	busiest.Kbps = 64
+	for i := range s.Reports {
+		if i%8 == 0 {
+			s.Reports[i].Producer = busiest.ID
+		}
+	}
+	first, _ := s.span()
+	s.Standby, s.Failovers = true, []time.Time{s.Rules.Settings.End(first + 6)}
+	if ranked := inEpoch(s, mustRun(t, s), 6)[0]; !ranked.Complete || delay(ranked) > 1300*time.Millisecond {
+		t.Errorf("it took %v with %d quiet, lacking %d: %s", delay(ranked), ranked.Quiet, len(ranked.Missing), ranked.Effort.Timeline())
+	}
+}
+
 // A post ranks its neighbours' reports while they are cut off, so it must know their events and the rulings on them.
 func TestAQuietPostHasTheWholeCatalog(t *testing.T) {
 	t.Parallel()
