@@ -45,3 +45,5 @@ Its fault `receiver-down` keeps a receiver down through the other faults, and th
 
 - Each look read every grave scene's row from the index, though nearly none was new. A look now takes only the calls' IDs, and describes what it adds.
 - After a restore no push got through. The HTTP client was a package's variable, which simulated hubs share, so the new hub used a dead one's connections. A real hub would not have, but each term now has its own.
+
+The test on real processes, on a busy machine, found a third. A hub makes its API at its first request, and only that prepared the scenes. A hub that led before any request crashed at its first look, as each restarted leader could have.

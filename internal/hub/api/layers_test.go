@@ -4,6 +4,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
+
+	"crest/internal/hub/access"
+	"crest/internal/hub/api"
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/plight"
 )
 
 // integrationExchanges are those of the layers and the webhooks.
@@ -36,5 +42,21 @@ func TestAWebhooksSecretsAreShownOnlyOnce(t *testing.T) {
 	listed := h.get("/v1/webhooks") + h.get("/v1/tokens") + h.do(http.MethodDelete, "/v1/webhooks/webhook%20dispatch.example", "").Body.String()
 	if strings.Contains(listed, secret[:20]) || strings.Contains(listed, "hunter2") || !strings.Contains(listed, "revoked") {
 		t.Error(listed)
+	}
+}
+
+// A hub may lead before its API has had a request.
+func TestAWebhookHasNewsBeforeTheAPIIsMade(t *testing.T) {
+	made := apitest.New(t, 1)
+	grave, mild := apitest.Attic(1), apitest.Attic(2)
+	grave.Plight, mild.Plight = plight.Plight{Signs: plight.Trapped}, plight.Plight{}
+	mild.Where.Place = "7 Oak Avenue"
+	made.Call("p0", grave, mild)
+	for counts, _ := made.Calls.Counts(); counts.Open < 2; counts, _ = made.Calls.Counts() {
+		time.Sleep(time.Millisecond) // They are sorted in the background.
+	}
+	items, isWhole := api.NewPusher(made.Options).NewsFor(access.Holder{Role: access.Feed})()
+	if len(items) != 1 || !isWhole {
+		t.Errorf("the news is %v, and whole: %t", items, isWhole)
 	}
 }

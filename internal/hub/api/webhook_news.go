@@ -19,6 +19,7 @@ const graveUrgency = 20
 // NewPusher returns one that pushes what the API would show.
 func NewPusher(o Options) *webhook.Pusher {
 	s := newServer(o)
+	s.Calls.KeepScenes(s.sceneMap)
 	return &webhook.Pusher{Ledger: o.Ledger, Now: o.Now, NewsFor: s.newsFor, About: func() (string, bool) {
 		id := s.identity()
 		return id.ID, id.Drill

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
@@ -77,7 +78,7 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{
 		changed := p.Ledger.Changed()
 		p.Ledger.AwaitRanking(ctx)
 		began := time.Now()
-		items, isWhole := news()
+		items, isWhole := contained(news)
 		change, isUnsettled := watch.Look(p.Ledger.Pushes(t.Hash), items, isWhole, p.Now().UTC())
 		rest := min(max(lookEvery, restsPerLook*time.Since(began)), 10*lookEvery)
 		if !p.commit(ctx, t, change) || isUnsettled {
@@ -99,6 +100,14 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{
 			}
 		}
 	}
+}
+
+// contained keeps a panic in the news from ending each hub that comes to lead.
+func contained(news News) (items []push.Item, isWhole bool) {
+	if err := contain.Run(func() error { items, isWhole = news(); return nil }); err != nil {
+		slog.Error("cannot find a webhook's news", "error", err)
+	}
+	return items, isWhole
 }
 
 // commit reports whether the change is in the ledger.
