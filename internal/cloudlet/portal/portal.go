@@ -14,12 +14,12 @@ import (
 // Network is the one that `crest access-point` serves. Its address is the cloudlet's own.
 var Network = netip.MustParsePrefix("10.203.0.1/20")
 
-// probes are the paths that Android, Apple's systems, Windows and Firefox ask for.
+// probes are the paths that Android, Apple's systems, Windows, Firefox and Linux desktops ask for.
 var probes = []string{
 	"/generate_204", "/gen_204",
 	"/hotspot-detect.html", "/library/test/success.html",
 	"/connecttest.txt", "/ncsi.txt", "/redirect",
-	"/canonical.html", "/success.txt",
+	"/canonical.html", "/success.txt", "/check_network_status.txt", "/nm",
 }
 
 // Lead redirects probes to the form, and passes other requests on.

@@ -16,6 +16,7 @@ import (
 var integrationExchanges = []exchange{
 	{200, "GET /v1/incidents.geojson?status=all&geometry=point", ""}, {200, "GET /v1/fleet.geojson", ""}, {200, "GET /v1/calls.geojson?geometry=point", ""},
 	{201, "POST /v1/webhooks", `{"url": "https://cad:secret@dispatch.example/crest", "name": "cad"}`}, {409, "POST /v1/webhooks", `{"url": "https://dispatch.example", "name": "CAD"}`},
+	{409, "POST /v1/webhooks", `{"url": "https://cad:secret@dispatch.example/crest", "name": "again"}`},
 	{400, "POST /v1/webhooks", `{"url": "ftp://dispatch.example"}`}, {200, "GET /v1/webhooks", ""}, {200, "GET /v1/tokens", ""},
 	{200, "DELETE /v1/webhooks/cad", ""}, {404, "DELETE /v1/webhooks/cad", ""},
 }

@@ -52,6 +52,9 @@ func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, "a webhook needs an http or https address of at most %d bytes, such as https://dispatch.example/crest", mostURLBytes)
 	}
 	asked.Role, asked.Name = cmp.Or(asked.Role, access.Feed), cmp.Or(asked.Name, "webhook "+to.Host[:min(len(to.Host), 50)])
+	isSentTheSame := func(t access.Token) bool {
+		return t.Webhook.URL == asked.URL && (asked.Districts.All() || slices.ContainsFunc(asked.Districts, t.Districts.Cover))
+	}
 	switch {
 	case !asked.Role.IsFeed():
 		return fail(http.StatusBadRequest, "a webhook's role is feed, or exact-feed for exact positions and personal details")
@@ -59,8 +62,10 @@ func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, `leave "districts" out for the whole region`)
 	case len(s.webhookTokens()) >= mostWebhooks:
 		return fail(http.StatusConflict, "there are %d webhooks, which is the most; remove one", mostWebhooks)
+	case slices.ContainsFunc(s.webhookTokens(), isSentTheSame):
+		return fail(http.StatusConflict, "a webhook already sends these pushes to that address, which would get each twice; remove it first")
 	case slices.ContainsFunc(s.webhookTokens(), func(t access.Token) bool { return strings.EqualFold(t.Name, asked.Name) }):
-		return fail(http.StatusConflict, "there is a webhook named %q; remove it, or give this one another name", asked.Name)
+		return fail(http.StatusConflict, "there is a webhook named %q; remove it, or give this one another with --name", asked.Name)
 	}
 	if err := s.checkDistricts(asked.Districts...); err != nil {
 		return err
