@@ -29,6 +29,8 @@ const (
 	checkGap = 5 * time.Second
 	// The copies leave so much free, or a tenth of a small disk, for what the record may gain before they are next measured.
 	copiesMargin = 256 << 20
+	// The newest previews stay on a full disk, up to so many bytes or a hundredth of it. They would free little, and their cloudlets may lose the originals.
+	sparedPreviews = 8 << 20
 	// ReserveBytes holds some 50,000 calls. It is let go once the disk has less than a quarter of that left.
 	ReserveBytes = 32 << 20
 	// BallastFile outlasts the process, unlike the reserve, and gives a start the room that it needs.
@@ -81,6 +83,14 @@ func roomOn(volume disk, declared, record, copies int64) disk {
 
 func (d disk) forCopies() int64 { return max(d.free-min(copiesMargin, d.total/10), 0) }
 
+// spared returns the bytes of previews that stay in any case. A declared size that leaves the least room is kept to.
+func (d disk) spared(declared int64) int64 {
+	if d.total == declared {
+		return 0
+	}
+	return min(sparedPreviews, d.total/100)
+}
+
 // Run fits the copies to the disk, and keeps the reserve, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var reserve *os.File
@@ -96,7 +106,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		room := roomOn(volume, k.Config.Disk.Bytes(), record, k.Gallery.Bytes()+k.Votes.Bytes())
 		k.Votes.Fit(room.forCopies() / 2)
 		// A photo that has just been fetched is on a board.
-		k.Gallery.Fit(room.forCopies()-k.Votes.Bytes(), time.Now().Add(-min(epoch, time.Hour)))
+		k.Gallery.Fit(room.forCopies()-k.Votes.Bytes(), room.spared(k.Config.Disk.Bytes()), time.Now().Add(-min(epoch, time.Hour)))
 
 		size := min(ReserveBytes, volume.total/50)
 		if volume.free < size/4 {

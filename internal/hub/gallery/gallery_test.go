@@ -321,3 +321,18 @@ func TestACloudletThatIsEnrolledAgainGetsPreviewsThatFitItsNewBudget(t *testing.
 		t.Errorf("the holder is %+v, want %+v", got, want)
 	}
 }
+
+func TestAFullDiskKeepsTheNewestPreviews(t *testing.T) {
+	t.Parallel()
+	g, cloudlet := loneHub(t), newFake(t, 1)
+	g.connected(t.Context(), "a", cloudlet.open)
+	g.want(1, Wanted{1, []string{"a"}})
+	awaitPhoto(t, g, cloudlet.preview)
+	size := int64(len(cloudlet.preview.Data))
+	if g.Fit(0, size, time.Now().Add(time.Hour)); len(g.photos(1)) != 1 {
+		t.Error("a preview that was to be spared is gone")
+	}
+	if g.Fit(0, size-1, time.Now().Add(time.Hour)); len(g.photos(1)) != 0 {
+		t.Error("a preview stays that has no room")
+	}
+}

@@ -19,8 +19,9 @@ func (g *Gallery) Bytes() (total int64) {
 
 // Fit keeps the newest photos that fit in so many bytes, of which full-size ones get up to half. It deletes
 // the others, unless they have come since a time, and they are not fetched again while the room lacks.
-func (g *Gallery) Fit(room int64, since time.Time) {
-	unkept, taken := map[photo.ID]bool{}, map[photo.ID]bool{}
+// It never deletes the newest spared bytes of the previews that it holds.
+func (g *Gallery) Fit(room, spared int64, since time.Time) {
+	unkept, taken, isSpared := map[photo.ID]bool{}, map[photo.ID]bool{}, map[photo.ID]bool{}
 	var used int64
 	take := func(id photo.ID, size int, limit int64) {
 		switch {
@@ -38,9 +39,12 @@ func (g *Gallery) Fit(room int64, since time.Time) {
 	}
 	for _, item := range slices.Backward(g.ledger.Photos()) {
 		take(item.Photo.ID, item.Photo.Size, room)
+		if size := int64(item.Photo.Size); size <= spared && !isSpared[item.Photo.ID] && g.whole(item) {
+			isSpared[item.Photo.ID], spared = true, spared-size
+		}
 	}
 	g.unkept.Store(&unkept)
-	g.files.sweep(func(id photo.ID) bool { return !unkept[id] }, since)
+	g.files.sweep(func(id photo.ID) bool { return !unkept[id] || isSpared[id] }, since)
 }
 
 func (g *Gallery) hasRoomFor(id photo.ID) bool {
