@@ -52,10 +52,11 @@ Parts so earn their keep in surges, and for cloudlets whose load is far above th
 
 With all 500 cloudlets on parts, three rankings of five took 1.6 to 3.0 s, in place of 1.0 to 1.8, since some link had to be asked again. That is why parts must save 4 KB an epoch to be chosen.
 
-## What the random scenarios found
+## What the tests found
 
 - A pull for events that the part lacks became an empty request, which means "tell your moves", and the hub took those for a contradiction.
 - A cloudlet that dropped its notes just as it turned quiet lost its book, since its stand-in took the notes for told.
+- With tied scores on 12,000 bytes, a cloudlet sent 7.5 KB of touches to spare a catalog of about 6 KB, and the fleet sent more than its text. A link now turns to parts only if its window is small beside the update, or if that could not fit.
 
 ## What is left
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/step/tally"
 )
 
 // Which busy cloudlets get parts. A part costs a round trip whenever a vote touches a new event, and a new leader cannot use
@@ -49,8 +50,11 @@ func (c *Coordinator) partsInHaste(p *peer, q *question, now time.Time) {
 	}
 	change, _ := c.outbox.leastChange(&link.schemes, scheme.Digest, scheme.Entries)
 	bytes, left := uint64(change.added)/codedShare, max(c.settings.End(q.Epoch).Sub(now), 0)
-	isLate := p.crossing(int(bytes)) > left+lagAfter && link.window*usualTouchCost < bytes
-	if isDear := bytes > uint64(p.Budget/3); isLate || isDear || c.config.Parts != nil && !link.parts.haveBegun {
+	// Each vote may bring new touches. That is worth the risk only if the update has no room beside the rest of an epoch.
+	isCheaper := max(link.window, tally.EarlySize(q.into.cuts))*usualTouchCost < bytes
+	isLate := isCheaper && p.crossing(int(bytes)) > left+patience // Parts take a round trip more, and bytes of their own.
+	isDear := isCheaper && bytes > uint64(p.Budget/3) || bytes > uint64(p.Budget*2/3)
+	if isLate || isDear || c.config.Parts != nil && !link.parts.haveBegun {
 		c.setParts(p, isLate || isDear, uint64(entries.Added(nil, scheme.Entries))/codedShare)
 	}
 }
