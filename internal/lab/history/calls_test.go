@@ -82,16 +82,19 @@ func TestALostWordIsExcusedOnlyLongBeforeItsCallOrLongAfterItsClosing(t *testing
 func TestOnlyAFloodsRepeatMayTravelAsACount(t *testing.T) {
 	for name, c := range map[string]struct {
 		earlier, nextScene int
+		gap                time.Duration
 		nextShows, folded  bool
 	}{
-		"a flood's repeat":     {8, 0, true, true},
-		"too few for a flood":  {7, 0, true, false},
-		"other words":          {8, 1, true, false},
-		"its repeat is hidden": {8, 0, false, false},
+		"a flood's repeat":     {8, 0, time.Second, true, true},
+		"with pauses":          {12, 0, time.Minute, true, false},
+		"too few for a flood":  {7, 0, time.Second, true, false},
+		"other words":          {8, 1, time.Second, true, false},
+		"its repeat is hidden": {8, 0, time.Second, false, false},
 	} {
 		all, rows := map[uint64]saved{21: {Report: &Report{Reporter: "ana", Scene: c.nextScene}}}, map[receipt][][]CallPast{}
 		for seq := range uint64(c.earlier + 1) {
-			all[20-seq] = saved{Report: &Report{Reporter: "ana"}}
+			sent := at(0).Add(-time.Duration(seq) * c.gap)
+			all[20-seq] = saved{Report: &Report{Reporter: "ana"}, sent: sent, confirmed: sent}
 		}
 		if c.nextShows {
 			rows[receipt{"a", 21}] = [][]CallPast{nil}

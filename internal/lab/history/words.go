@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -104,20 +105,22 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 	}
 }
 
-// isFoldedRepeat reports whether a message may have travelled as a count. Its sender must have sent so many that it
-// may be a flood, and a later message that says the same must be in a row.
+// isFoldedRepeat reports whether a message may have travelled as a count. Its sender must have said the same
+// floodAfter times, and once more for each whole minute since, and a later message that says so must be in a row.
 func (j *judge) isFoldedRepeat(at receipt, word saved, rows map[receipt][][]CallPast) bool {
 	const floodAfter = 8
-	earlier, isRepeated := 0, false
-	for seq, other := range j.logs[at.cloudlet][0].saved {
-		saysTheSame := other.Scene == word.Scene && other.Denies == word.Denies && other.Call == word.Call && other.Aside == word.Aside
+	all, earlier, floods, isRepeated := j.logs[at.cloudlet][0].saved, 0, false, false
+	for _, seq := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		other := all[seq]
+		saysTheSame := other.Reporter == word.Reporter && other.Scene == word.Scene && other.Denies == word.Denies && other.Call == word.Call && other.Aside == word.Aside
 		switch {
-		case other.Reporter != word.Reporter:
+		case !saysTheSame:
 		case seq < at.seq:
 			earlier++
-		case saysTheSame && rows[receipt{at.cloudlet, seq}] != nil:
+			floods = floods || earlier >= floodAfter+int(word.sent.Sub(other.confirmed)/time.Minute)
+		case rows[receipt{at.cloudlet, seq}] != nil:
 			isRepeated = true
 		}
 	}
-	return earlier >= floodAfter && isRepeated
+	return floods && isRepeated
 }
