@@ -220,7 +220,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	s := q.search
 	// One that cannot count the epoch even with its basis is not pressed.
 	again := answer.Uncounted && !s.uncounted[h]
-	if isOutdated := q.of.epoch != s.epoch || q.of.scheme != s.scheme; again && !isOutdated { // It may well have the count of the ranking that has come since.
+	if isRevised := q.of.epoch == s.epoch && q.of.scheme != s.scheme; again && !isRevised { // It may well have the revision's count.
 		s.uncounted[h] = true
 	}
 	if !answer.Uncounted {
