@@ -10,7 +10,8 @@ The swarm, with 4,000 cloudlets, 800,000 reports an hour and 30 s epochs on five
 | 13% | That compression itself, on the ranker's goroutine. |
 | 14% | Learn and Rank, with their matching. |
 
-The tables are now reused, and excerpts use the quick coding.
+The tables are now reused, and some excerpts use the quick coding. One more run, after those and the day's other changes, took 18.3 CPU-s an epoch. The collector's marking fell from 28.2 to 8.4 CPU-s over three epochs, and the compression from 8.8 to 5.6.
+Each version ran once, on a shared machine. The peak memory was 1.39 and 1.34 GB, and still rising as the window filled. In the second run, one first ranking lacked two healthy cloudlets of 4,000, and had both after 6.1 s. That was not traced.
 
 ## A revision of a region
 
