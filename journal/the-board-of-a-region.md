@@ -11,16 +11,23 @@ In a shift, Live showed 25 fallen trees and never named a nursing home with 64 p
 
 The hub and the browser shared two cores of a busy machine. "Before" is one visit, and "after" the median of five.
 
-| Page, in ms | Before | After |
+| Page, in ms | Before | After; its worst |
 |---|---|---|
-| Live | 4,726 | 141 |
-| Districts; one district | 5,020; 5,009 | 212; 200 |
-| Incidents | 3,996 | 273 |
-| An event | 846 | 146 |
-| Past | 787 | 150 |
-| Briefing; a district's | 21,286; 3,148 | 230; 187 |
-| Status | 968 | 110 |
-| The late events, after opening the board | 19,600 | 4,700 |
+| Live | 4,726 | 122; 153 |
+| Districts | 5,020 | 233; 321 |
+| One district | 5,009 | 174; 267 |
+| Scenes | | 210; 241 |
+| Calls, with 200 rows and then 100 | 422 | 229; 267 |
+| Incidents | 3,996 | 186; 205 |
+| An event | 846 | 122; 142 |
+| Find | 2,467 | 146; 230 |
+| Past | 787 | 156; 174 |
+| Briefing | 21,286 | 195; 241 |
+| A district's briefing | 3,148 | 172; 281 |
+| Status | 968 | 127; 141 |
+
+Every median meets the goal of 250 ms, and four pages' worst visits miss it. No quiet machine with a browser was at hand.
+Opening the board on a hub that has had none is slower: the ranking shows after 2.8 s, with the browser's own start, and the late events after 5.6 s. They took 19.6 s.
 
 The changes were not timed one by one. The profile gave their shares:
 
@@ -47,7 +54,7 @@ That was three quarters of the cost, and is now done once for all. A district's 
 
 ## The gravest scenes
 
-They come in the stream. If each board asked whenever a call changed, a thousand boards would ask every second.
+They come in the stream. If each board asked whenever a call changed, a thousand boards would ask every second. An idle Live page now takes 1.56 kbit/s, where an earlier run had 1.3.
 
 The alarm was the harder choice. A fixed bar of urgency would sound all day in a region, and never in a quiet town. Sounding for every new row would sound at each assignment, when the sixth moves up.
 So it sounds for a scene that beats the fifth, or is under two minutes old, or gains ten points at once.

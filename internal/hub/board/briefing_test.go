@@ -55,7 +55,7 @@ func TestARegionsBriefingHasTwoPagesAndCountsTheRest(t *testing.T) {
 	b.sees("#idle-panel", "p7")
 	b.click("nav a", "Briefing")
 	b.sees(".briefing", "The gravest of 500 scenes, of which 499 have no team", "Boat 3", "Longest wait without a team: 11 h", "calls opened, and 0 closed",
-		"60 districts silent", "and 54 more", "1 site linked, but without reports: p7", "Safety and security", "Water systems", r.Ledger.Latest().Events[0].Title)
+		"60 districts silent", "and 54 more", "1 site linked, but without reports: p7", "unknown for 60 silent districts", "Safety and security", "Water systems", r.Ledger.Latest().Events[0].Title)
 	for title, total := range map[string]int{"The gravest": 500, "The ranking": 25, "Districts": 300, "Reported late": 60, "Open incidents": 20} {
 		b.countsWhatItCuts(title, total)
 	}

@@ -231,11 +231,13 @@ function lifelines(ranking, districts) {
   const things = ofDistricts
     ? districts.map((d) => ({ kinds: d.kinds ?? {}, name: () => link(addressOf(d.id), isolated(d.name)) }))
     : ranking.events.map((e) => ({ kinds: { [e.kind]: e.reporters }, name: () => eventLink(e.id, isolated(e.title)) }));
+  const silent = districts.filter(isSilent).length;
+  const caveat = silent > 0 ? `; unknown for ${count(silent, "silent district")}` : ranking.missing.length > 0 ? `, without ${count(ranking.missing.length, "missing cloudlet")}` : "";
   const rows = byLifeline(things, (thing) => thing.kinds).map(({ name, hit }) => [
     make("strong", "", name), hit.length.toLocaleString(), hit.reduce((sum, h) => sum + h.reporters, 0).toLocaleString(),
-    make("span", "", ...(hit.length > 0 ? firstFew(hit, ofDistricts ? 3 : 1, (h) => make("span", "", h.thing.name(), ` (${h.reporters.toLocaleString()})`)) : ["no ranked event"])),
+    make("span", "", ...(hit.length > 0 ? firstFew(hit, ofDistricts ? 3 : 1, (h) => make("span", "", h.thing.name(), ` (${h.reporters.toLocaleString()})`)) : [caveat ? "none known" : "no ranked event"])),
   ]);
-  return { title: `Lifelines, by ${ofDistricts ? "each district's" : "the"} ranked events`, headings: ["Lifeline", ofDistricts ? "#Districts" : "#Events", "#Reporters", "Worst"], rows, least: rows.length, more: "#/districts" };
+  return { title: `Lifelines, by ${ofDistricts ? "each district's" : "the"} ranked events${caveat}`, headings: ["Lifeline", ofDistricts ? "#Districts" : "#Events", "#Reporters", "Worst"], rows, least: rows.length, more: "#/districts" };
 }
 
 /**
