@@ -110,7 +110,7 @@ func (p *prior) findHeir(s *sample) {
 		}
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
-		enough := !p.unheard && (len(share) >= solidPins || (s.around(g).small() || s.around(g).isNoisy || len(p.Shape) == 0 || s.takesIn(g, share)) && share[0].certain())
+		enough := !p.unheard && (len(share) >= solidPins || (s.around(g).small() || len(p.Shape) == 0 || s.takesIn(g, share)) && share[0].certain())
 		// Nor does a namesake, while the reports that it was ranked with are still at its place.
 		keeps := atHome && share[0].certain() && 2*count(p.counted, func(it *item) bool { return it.group == g }) > len(p.counted)
 		if keeps || !stays && mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {

@@ -115,8 +115,6 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || s.takesIn(g, p.share) || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
-		// In a noisy crowd, linking has weighed all that the reports say.
-		clear = clear || s.isNoisy && 2*len(p.share) > len(p.items)
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		// Linking takes a few reports of another kind for misread. That is no reason to end an event that they have made.
 		isOtherTrouble := s.isNoisy && !p.Stale && s.isOfUnrelatedKind(part, &winner.Event)
@@ -130,7 +128,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
 			apart = append(apart, p)
-		case (!s.isNoisy || isOtherTrouble) && s.apart(main, part, slight) && len(p.share) >= solidPins, two, isOtherTrouble && len(p.share) >= cutPins:
+		case s.apart(main, part, slight) && len(p.share) >= solidPins, two, isOtherTrouble && len(p.share) >= cutPins:
 			g.giveUp(part)
 			p.heir = part
 		case !clear || isOtherTrouble || !d.mayLose(p) || !d.mayLose(winner):
