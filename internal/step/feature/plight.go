@@ -53,7 +53,7 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 			r.stated.Danger = r.stated.Danger || signsByTopic[topic]&^plight.Frail != 0
 		}
 	}
-	if f.Danger && r.dying {
+	if f.Danger && (r.dying || r.saysSomebodyIsDying(inText)) {
 		p.Signs, r.stated.Danger = p.Signs|plight.Dying, true
 	}
 	if wet {
@@ -61,6 +61,28 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 	}
 	return p
 }
+
+// saysSomebodyIsDying reports whether a person is the subject of that very word. The model can overlook it beside another danger.
+func (r *reading) saysSomebodyIsDying(inText int) bool {
+	for i := 1; i < inText; i++ {
+		if !slices.Contains(dyingWords, r.tokens[i].own.text) {
+			continue
+		}
+		subject := i - 1
+		for subject > 0 && slices.Contains(beforeDying, r.tokens[subject].own.text) {
+			subject--
+		}
+		if r.person(subject) != 0 && !r.anyCue(r.clauseStart(i), i, cueNot|cueNone) {
+			return true
+		}
+	}
+	return false
+}
+
+var (
+	dyingWords  = strings.Fields("dying muriendo muriendose agonizando")
+	beforeDying = strings.Fields("is are se esta estan")
+)
 
 // isFrailAge reports whether token i is the age of a child or of somebody old: "85 year old", "de 5 años".
 func (r *reading) isFrailAge(i int) bool {

@@ -50,19 +50,23 @@ func TestSignsAndDepth(t *testing.T) {
 		has, lacks plight.Signs
 		waterCm    int32
 	}{
-		"my dad is not breathing":                     {plight.Dying, plight.Fire | plight.Water, 0},
-		"we are trapped, my phone is dying":           {plight.Trapped, plight.Dying, 0},
-		"trapped, nobody is hurt, no fire":            {plight.Trapped, plight.Fire | plight.Hurt, 0},
-		"my 85 year old mother is trapped":            {plight.Frail, 0, 0},
-		"my 40 year old brother is trapped":           {plight.Trapped, plight.Frail, 0},
-		"grandma is out of insulin":                   {plight.Hurt | plight.Frail, plight.Dying, 0},
-		"we are trapped upstairs, nobody is hurt":     {plight.Trapped, plight.Dying | plight.Hurt, 0},
-		"house on fire with two children inside":      {plight.Fire | plight.Frail, plight.Water, 0},
-		"we are trapped, water is up to our necks":    {plight.Trapped, plight.Fire, 150},
-		"trapped in 4ft of water":                     {plight.Trapped, 0, 120},
-		"atrapados, el agua nos llega a la cintura":   {plight.Trapped, 0, 100},
-		"he fell 10 feet and is unconscious":          {plight.Dying, plight.Water, 0},
-		"trapped, water coming in through the window": {plight.Trapped, 0, 0},
+		"my dad is not breathing":                       {plight.Dying, plight.Fire | plight.Water, 0},
+		"Man dying, trapped under roof at 9 Oak Road":   {plight.Dying | plight.Trapped, plight.Fire, 0},
+		"People dying here":                             {plight.Dying, plight.Fire, 0},
+		"Hombre muriendo, atrapado":                     {plight.Dying | plight.Trapped, plight.Fire, 0},
+		"trapped in the attic, my son's phone is dying": {plight.Trapped, plight.Dying, 0},
+		"we are trapped, my phone is dying":             {plight.Trapped, plight.Dying, 0},
+		"trapped, nobody is hurt, no fire":              {plight.Trapped, plight.Fire | plight.Hurt, 0},
+		"my 85 year old mother is trapped":              {plight.Frail, 0, 0},
+		"my 40 year old brother is trapped":             {plight.Trapped, plight.Frail, 0},
+		"grandma is out of insulin":                     {plight.Hurt | plight.Frail, plight.Dying, 0},
+		"we are trapped upstairs, nobody is hurt":       {plight.Trapped, plight.Dying | plight.Hurt, 0},
+		"house on fire with two children inside":        {plight.Fire | plight.Frail, plight.Water, 0},
+		"we are trapped, water is up to our necks":      {plight.Trapped, plight.Fire, 150},
+		"trapped in 4ft of water":                       {plight.Trapped, 0, 120},
+		"atrapados, el agua nos llega a la cintura":     {plight.Trapped, 0, 100},
+		"he fell 10 feet and is unconscious":            {plight.Dying, plight.Water, 0},
+		"trapped, water coming in through the window":   {plight.Trapped, 0, 0},
 	} {
 		if p := e.Extract(say(text), nil).Plight; p.Signs&c.has != c.has || p.Signs&c.lacks != 0 || p.WaterCm != c.waterCm {
 			t.Errorf("%q gives %q", text, p.Reasons())
