@@ -185,7 +185,7 @@ func (s *server) redactCall(row *calls.Row) {
 	if mayBeHouseNumber(row) {
 		row.People = 0
 	}
-	row.Owner, row.Ticket = redact.Owner(row.Owner), ""
+	row.Owner, row.Ticket, row.GravestText = redact.Owner(row.Owner), "", ""
 	row.Message, row.Decision = s.redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
 	row.LatestText, row.SameSender, row.SenderCalls = s.redactWords(row.LatestText, row.Contacts), nil, nil
 	for i, past := range row.History {

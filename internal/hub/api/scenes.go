@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"crest/internal/hub/redact"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/rules"
 	"crest/internal/model/scene"
 )
@@ -60,7 +62,7 @@ func (s *server) sceneMap() (*rules.Rules, func(string) *geo.Point) {
 	return s.newestRules(), s.Ledger.FixedSites()
 }
 
-// shownScene is a scene as the API gives it. Its words and its urgency are those of its gravest call, and its place that of its best placed.
+// shownScene is a scene as the API gives it. Its words and its urgency are those of its gravest call, its reasons those of all, and its place that of its best placed.
 type shownScene struct {
 	ID    string `json:"id"`
 	Title string `json:"title"`
@@ -234,9 +236,12 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 		}
 	}
 	shown := &shownScene{
-		ID: found.ID(), Title: titleOf(anchor), Text: gravest.Text, Place: anchor.Place, Producer: anchor.Home(), District: found.Anchor().District,
+		ID: found.ID(), Title: titleOf(anchor), Text: cmp.Or(gravest.GravestText, gravest.Text), Place: anchor.Place, Producer: anchor.Home(), District: found.Anchor().District,
 		Urgency: gravest.Urgency, Reasons: gravest.Reasons, People: gravest.People, Received: time.UnixMilli(int64(found.Oldest.Since)).UTC(),
 		State: call.Acknowledged, Report: found.Report, News: found.News,
+	}
+	if len(members) > 1 && !reader.Role.Redacted() {
+		shown.addPlights(found.Scene, gravest)
 	}
 	if found.Open {
 		shown.State = call.Open
@@ -259,6 +264,20 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	}
 	shown.Nearby, err = s.showNearby(found, reader, now)
 	return shown, err
+}
+
+// addPlights has a scene say what any of its households does. Two of them may count the same people or different ones.
+func (shown *shownScene) addPlights(one *scene.Scene, gravest calls.Row) {
+	worst, counted := one.Plight()
+	if worst == (plight.Plight{}) || gravest.AllClear {
+		return
+	}
+	ofPlights := slices.Concat(worst.Reasons(), plight.Plight{People: gravest.People, WaterCm: gravest.WaterCm}.Reasons())
+	others := slices.DeleteFunc(slices.Clone(gravest.Reasons), func(reason string) bool { return slices.Contains(ofPlights, reason) })
+	shown.People, shown.Reasons = worst.People, append(worst.Reasons(), others...)
+	if i := slices.Index(shown.Reasons, fmt.Sprint(worst.People, " people")); i >= 0 && counted > 1 {
+		shown.Reasons[i] += " or more"
+	}
 }
 
 // rowsOf shows some rows as /v1/calls does. It matches them to events only if they are to be given with their history.

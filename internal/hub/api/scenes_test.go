@@ -245,3 +245,23 @@ func TestAWarningNamesEveryTeamThatAnAssignmentMustKnowOf(t *testing.T) {
 		h.mustDecide(token, fmt.Sprint("S-p0-", seq), fmt.Sprintf(`"owner": "Boat %d", "despite": %s`, seq, despite))
 	}
 }
+
+func TestASceneSaysTheWorstOfAllItsHouseholds(t *testing.T) {
+	h, couple, children := newHub(t), apitest.AtElm(1, 12), apitest.AtElm(2, 12)
+	couple.Plight, children.Plight = plight.Plight{Signs: plight.Water | plight.Trapped, People: 2}, plight.Plight{Signs: plight.Frail, People: 3}
+	worse := apitest.AtElm(1, 12)
+	worse.Seq, worse.Key, worse.Text, worse.Plight.Signs, worse.Received = 3, 3, "Ana is not breathing", plight.Dying, worse.Received.Add(1e8)
+	h.Call("p0", couple, children, worse, apitest.Hurry(4, couple, "please hurry"))
+	type summary struct {
+		Text    string
+		People  int
+		Reasons []string
+	}
+	got := decode[struct{ Scenes []summary }](t, h.get("/v1/scenes")).Scenes
+	if want := "[{Ana is not breathing 3 [may be dying in water trapped young, old or frail 3 people or more]}]"; fmt.Sprint(got) != want {
+		t.Errorf("the scenes are %v, and should be %s", got, want)
+	}
+	if seen := h.getAs(apitest.ViewerToken, "/v1/scenes"); strings.Contains(seen, "Ana") {
+		t.Errorf("a viewer gets %s", seen)
+	}
+}

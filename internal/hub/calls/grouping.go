@@ -264,6 +264,9 @@ func (x index) memberOf(number uint64, h *homes) *scene.Member {
 	m := placedMember(r, q, h)
 	m.Points, m.Last = r.listing.Points, r.line() == floodLine || r.line() == handledLine
 	m.Open, m.Unread = r.State() == call.Open, x.isUnread(r) || q.isDisputed(r)
+	if !r.allClear() {
+		m.Plight = r.Plight
+	}
 	made := x.decisionsOn(r)
 	m.Owner, _ = chargeOf(made)
 	if i := x.standingReport(r, made); i >= 0 {

@@ -66,6 +66,8 @@ type Row struct {
 	Decisions []*Decision `json:"-"`
 	// LatestText is the newest that anyone has said, unless that is Text.
 	LatestText string `json:"latest_text"`
+	// GravestText, in a row of a scene, is that of its gravest message, unless that is Text.
+	GravestText string `json:"-"`
 	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
 	SameSender []string `json:"same_sender,omitempty"`
 	// Follows, in a row that began without a call, is the row of the call that its device had made.

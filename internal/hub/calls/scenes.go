@@ -251,12 +251,28 @@ func (r *Register) Rows(members []*scene.Member, history int) (rows []Row, _ err
 		rows = nil
 		for _, m := range members {
 			if found := x.row(m.Row); found != nil {
-				rows = append(rows, x.present(found, math.MaxInt, history))
+				shown := x.present(found, math.MaxInt, history)
+				shown.GravestText = x.gravestText(found)
+				rows = append(rows, shown)
 			}
 		}
 		return nil
 	})
 	return rows, err
+}
+
+// gravestText returns "" unless a later message of a short row is graver than its head.
+func (x index) gravestText(r *row) (text string) {
+	if r.Items == 1 || r.Items > fewItems {
+		return ""
+	}
+	most := x.storedMessage(r.Head).Plight.Urgency()
+	for it := range x.items(r, false) {
+		if m := x.storedMessage(it.Key); it.Weighs && it.Speaks && m.Plight.Urgency() > most {
+			text, most = m.Text, m.Plight.Urgency()
+		}
+	}
+	return text
 }
 
 // SceneRules say who may decide on a scene's calls, beside what holds for any decision.

@@ -24,6 +24,8 @@ type Member struct {
 	// Points is its urgency, but for its wait since the Unix millisecond Since.
 	Points int
 	Since  uint64
+	// Plight is zero once its danger is said to be over.
+	Plight plight.Plight
 	// Last means that it is listed behind all others, as a flood's row is.
 	Last bool
 	// Open is false once it is acknowledged.
@@ -128,6 +130,14 @@ func (s *Scene) RankAt(now time.Time) Rank {
 	}
 	best.Since, best.Row = s.Oldest.Since, s.Oldest.Row
 	return best
+}
+
+// Plight returns the gravest that any member says in each respect, and how many of them give a number of people.
+func (s *Scene) Plight() (worst plight.Plight, counted int) {
+	for _, m := range s.Members {
+		worst, counted = worst.With(m.Plight), counted+oneIf(m.Plight.People > 0)
+	}
+	return worst, counted
 }
 
 // ByUrgency returns its members, the gravest first.

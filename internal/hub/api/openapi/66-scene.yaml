@@ -24,7 +24,7 @@
           properties: {name: *string, hub: *string, hubs: {type: object, nullable: true, additionalProperties: *string}, fresh: *boolean, provisional: *boolean, drill: *boolean}
     Scene:
       type: object
-      description: Its words and its urgency are those of its gravest call, and its place is that of its best placed one.
+      description: Its words and its urgency are those of its gravest call, and its place is that of its best placed one. Its `reasons` and `people` are the gravest that any call gives, but for a viewer.
       required: [id, title, text, location, producer, urgency, reasons, received, state, owner, news, calls]
       properties:
         id: {type: string, description: "It is made from the ID of its oldest call, so it changes when that is closed. The old one still leads to the scene at that address."}
