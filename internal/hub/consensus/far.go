@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"sync"
 	"syscall"
 	"time"
 
@@ -31,6 +32,29 @@ func (g *gate) noteBid(request *raft.RequestPreVoteRequest) {
 func (g *gate) outbids(request *raft.RequestPreVoteRequest) bool {
 	own := g.bid.Load()
 	return own != nil && time.Since(own.at) < firstBid*g.node.distance.timeout() && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
+}
+
+// favourite is the candidate whose turn comes first, of those that have asked this hub for a pre-vote since it last heard a leader.
+type favourite struct {
+	mu sync.Mutex
+	id string
+	bid
+}
+
+// goesBefore notes a candidate's bid, and reports whether another has just bid that comes earlier in turn. Among five hubs, two
+// candidates can each get a majority's pre-votes. The later one might then win, though the cloudlets' copies are at the earlier.
+func (f *favourite) goesBefore(id string, b bid, within time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.id == "" || !f.lastContact.Equal(b.lastContact) || id < f.id && !b.log.Before(f.log) || f.log.Before(b.log) {
+		f.id, f.bid = id, b
+	}
+	return f.id < id && b.at.Sub(f.at) < within
+}
+
+func (g *gate) favoursAnother(request *raft.RequestPreVoteRequest) bool {
+	r := g.node.raft.Load()
+	return r != nil && g.favourite.goesBefore(string(request.ID), bid{time.Now(), r.LastContact(), endOfLog(request)}, firstBid*g.node.distance.timeout())
 }
 
 // pooledConns is how many idle connections Raft keeps to a hub. It finds that one has been closed only by using it.

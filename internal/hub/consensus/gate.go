@@ -41,8 +41,9 @@ type gate struct {
 	// beating has when the heartbeats of a term began.
 	beating atomic.Pointer[termStart]
 	// begun holds, by hub, the last term in which it was offered entries.
-	begun sync.Map
-	bid   atomic.Pointer[bid]
+	begun     sync.Map
+	bid       atomic.Pointer[bid]
+	favourite favourite
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
@@ -102,7 +103,7 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 	case *raft.RequestVoteRequest:
 		return !g.mayVote() || request.Term <= g.owed.Term || time.Now().Before(g.mutedTo)
 	case *raft.RequestPreVoteRequest:
-		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request)) || g.outbids(request)
+		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request)) || g.favoursAnother(request) || g.outbids(request)
 	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
 		return !g.mayVote() || g.stalled() || !g.node.invited()
 	}
