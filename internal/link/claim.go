@@ -177,14 +177,6 @@ func (e *hubEnd) takeWindow(c *Conn, msg []byte) error {
 	return nil
 }
 
-// keptForWelcome is what a Conn leaves of a grace that cannot be renewed. A cloudlet that restarts and gets no welcome spends its last reserve on hellos.
-func (c *Conn) keptForWelcome() int {
-	if c.proven && c.account.IsRefused() {
-		return replyCost
-	}
-	return 0
-}
-
 // mustHearFirst reports whether this is a hub's end that sends no more until it hears the cloudlet.
 func (c *Conn) mustHearFirst(now time.Time) bool {
 	e, atHub := c.end.(*hubEnd)

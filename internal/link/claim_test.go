@@ -98,28 +98,3 @@ func TestNodesThatCannotConferKeepToOneBudget(t *testing.T) {
 		t.Errorf("only %d messages came from leaders, and %d from the stand-in", fromLeaders.Load(), fromStandIn.Load())
 	}
 }
-
-// The cloudlet would else spend its last reserve on hellos, though the hub has most of the budget left.
-func TestALeaderWhoseClaimsAreRefusedCanStillWelcomeARestartedCloudlet(t *testing.T) {
-	simulate(t, daily, func(t *testing.T, r *rig) {
-		s := r.add(64, 12_000, satellite(64, 0))
-		r.elect(&council{}, 0)
-		up, down := s.connect(time.Minute)
-		s.dialer.downlink.lent.keepFor(daily)
-		must(0, up.Send([]byte{1}))
-		time.Sleep(time.Second)
-		must(0, down.Send(junk(1, 5000)))
-		for range 12 {
-			time.Sleep(time.Second)
-			must(0, up.Send([]byte{1}))
-		}
-		if !up.AwaitsAck() {
-			t.Fatal("the leader's grace is not spent")
-		}
-		s.restart(hubPort)
-		go s.stayLinked(t.Context())
-		if time.Sleep(2 * time.Second); s.dialer.current.Load() == nil {
-			t.Error("it got no welcome")
-		}
-	})
-}

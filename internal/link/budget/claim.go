@@ -181,10 +181,3 @@ func (a *Account) Share(spent int64) {
 		a.epoch.count(unknown, 0)
 	}
 }
-
-// IsRefused reports whether the account lives on its grace, and no claim can renew that.
-func (a *Account) IsRefused() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.claim.refused && !a.claim.holds()
-}
