@@ -60,6 +60,34 @@ They were made together, so only the tests show what each gains alone.
 
 The third row was made worse by the pacing, which turned a kernel's patient buffer into a write with a deadline. Only a line shrunk further than the fleet showed it.
 
+## Results
+
+Every ranking was checked. In virtual time, computing is free.
+
+| Run | Steady, s | The leader's site is lost at the cut, s |
+|---|---|---|
+| 250 cloudlets on 500 kbit/s, virtual, 20 failovers in a row | | Median 4.6, worst 5.05 |
+| 1,000 cloudlets, virtual, 10 in a row | | 3.8 to 4.1 in the first six, and **7.2 to 8.5** in the last four |
+| 2,000 cloudlets, virtual, one run, before the last three rows above | 2.7 and 3.3 | 5.6. The first ranking came at 4.95, and lacked one slow link |
+| 1,000 cloudlets, real processes, epochs of 60 s, three runs | 3.25 to 3.41 | **9.1 to 11.0** |
+
+But for that one link, no first ranking lacked a healthy cloudlet. The goals of 2 s and 5 s are missed.
+From the seventh epoch, when the window is full, the new leader waits for links although copies were sent. In three of those four failovers, seven or eight cloudlets were not quiet, and in the last the leader sent a few 5 to 15 KB. That is not traced further.
+On real processes, the new leader took 0.7 to 3 s to have the pushes, and then needed pulls and samples.
+
+Five hubs showed one more cause. A later candidate could win the pre-votes of two other followers, and had no copies. A follower now turns it down while an earlier one is bidding. One such failover fell from 29.7 s to 7.6, in a run whose course had changed.
+
+The daily case, at e4060a76 and at about 76cace00, ran alternately as in the earlier entry. Its rise in bytes was not the standby's. An empty first epoch had made 335 of 400 cloudlets quiet, and they had to stay so for three epochs.
+
+| | Before | After |
+|---|---|---|
+| The leader is killed, s | 4.9, 2.2, 4.2 | 1.8, 1.9, 1.7 |
+| KB up; down | 7.5 to 7.9; 2.4, 2.9 and 7.1 | 7.6 to 8.0; 4.0 to 4.7 |
+| The leader's CPU in its lesser epoch, s | 9.5 to 10.3 | 8.6 to 9.5 |
+| The hub's memory, MB | 576 | 693 to 736 |
+
+An idle leader of ten cloudlets fell from 4.1 and 4.4 CPU-s an epoch to 3.8 and 3.1, and a follower from about 2.7 to 1.6. The goal of 1.5 is missed. Half of what is left is the kernel's cost of waking, mostly for heartbeats and polls.
+
 ## What did not work
 
 - **Letting every short write skip the pacer.** A stream of short writes then skips it too. Each connection now has a small allowance.
