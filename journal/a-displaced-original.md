@@ -36,5 +36,5 @@ A clone that is cut off, or whose original has just used the reserve for a resta
 Seed 60 of the simulator, at dcdc55e2, counted a cloudlet whose clone had run for 72 s. Its budget was 12,000 bytes. It had lately linked to a stand-in, so it refused the leader's claims, and the leader's grace was spent.
 The cloudlet restarted, forfeited its lease, got no welcome, and spent its reserve on hellos. The clone copied that record, and never sent a byte.
 
-*Tried and reverted* ("Keep room for a welcome while a cloudlet refuses the leader's claims"): the welcome came, but the leader had 72 bytes left for the link. The cloudlet spent its reserve on probes instead, and the seed failed as before.
+*Tried and reverted* (0db8a4c5, "Keep room for a welcome while a cloudlet refuses the leader's claims"): the welcome came, but the leader had 72 bytes left for the link. The cloudlet spent its reserve on probes instead, and the seed failed as before.
 By arithmetic, keeping 500 bytes from the probes would buy the clone one hello, to one of three hubs, which the leader could not answer. With both ways spent, a clone is noticed only once bytes have come back. One that is stopped before then is never noticed.
