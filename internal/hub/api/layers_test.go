@@ -51,7 +51,7 @@ func TestAWebhookHasNewsBeforeTheAPIIsMade(t *testing.T) {
 	made := apitest.New(t, 1)
 	grave, mild := apitest.Attic(1), apitest.Attic(2)
 	grave.Plight, mild.Plight = plight.Plight{Signs: plight.Trapped}, plight.Plight{}
-	mild.Where.Place = "7 Oak Avenue"
+	mild.Place = "7 Oak Avenue"
 	made.Call("p0", grave, mild)
 	for counts, _ := made.Calls.Counts(); counts.Open < 2; counts, _ = made.Calls.Counts() {
 		time.Sleep(time.Millisecond) // They are sorted in the background.
