@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/link/lane"
 )
 
@@ -87,5 +88,33 @@ func TestAProofThatWasHeldUpIsNoClone(t *testing.T) {
 		if r.findsClone(time.Minute) {
 			t.Error("one process was taken for two")
 		}
+	})
+}
+
+// A cloudlet that has lately linked to a stand-in refuses the leader's claims, so the leader soon has nothing left to answer with.
+func TestACloneIsFoundOnALinkThatHasSpentBothWays(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 12_000, satellite(64, 0))
+		r.elect(&council{}, 0)
+		up, down := s.connect(time.Minute)
+		s.dialer.downlink.lent.keepFor(daily)
+		must(0, up.Send(junk(1, 7000)))
+		time.Sleep(3 * time.Second)
+		must(0, down.Send(junk(2, 5000)))
+		for range 12 {
+			time.Sleep(time.Second)
+			must(0, up.Send([]byte{1}))
+		}
+		s.restart(hubPort, hubPort+1, hubPort+2)
+		go s.stayLinked(t.Context())
+		time.Sleep(time.Minute)
+		clone := s.startClone()
+		defer clone.dialer.Close()
+		go clone.stayLinked(t.Context())
+		var wrong error
+		if !r.findsClone(10 * time.Second) {
+			wrong = fmt.Errorf("the hub has not noticed the clone, which has sent %d bytes", clone.up.since(time.Time{}))
+		}
+		knownbug.Always(t, "clone-on-a-spent-link", wrong)
 	})
 }
