@@ -17,7 +17,6 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/matchmaker"
 	"crest/internal/hub/memo"
-	"crest/internal/hub/operations"
 	"crest/internal/hub/ranker"
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/streets"
@@ -96,7 +95,7 @@ func (h *hub) pollOptions() link.HubOptions {
 }
 
 func (h *hub) rank(ctx context.Context) (err error) {
-	following, err := operations.NewLead(ctx, h.ledger)
+	following, err := h.operations.NewLead(ctx)
 	if err != nil {
 		return err
 	}

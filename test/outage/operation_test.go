@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -125,6 +126,7 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r.decide(closed, call.Closed)
 	r.request(http.MethodPost, "/v1/calls/"+open, `{"state": "acknowledged", "owner": "Boat 7", "by": "Sector 4"}`)
 	r.settled()
+	restore := r.backUp()
 	heal := cut(r, far)
 	unsent := r.call(household(2, attic))
 	r.tell(far, depot, 5)
@@ -147,6 +149,10 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 		t.Fatalf("the second operation's ranking is %+v", p.Events)
 	}
 	r.wantText("/v1/operations/unnamed/calls?state=closed", closed)
+
+	restore()
+	r.wantText("/v1/calls/"+open, "Boat 7")
+	r.wantCalls(map[string]call.State{open: call.Acknowledged, unsent: call.Open})
 }
 
 func TestADrillNeverSwallowsARealPlea(t *testing.T) {
@@ -157,6 +163,35 @@ func TestADrillNeverSwallowsARealPlea(t *testing.T) {
 	r.refuses("may have pleas that wait at p2", "operation", "start", "spring", "--drill")
 	heal()
 	r.wantCalls(map[string]call.State{plea: call.Open})
+}
+
+func TestAPleaIsRealUntilItsFormSaysOtherwise(t *testing.T) {
+	for _, returnsInTheDrill := range []bool{true, false} {
+		t.Run(fmt.Sprint("back in the drill: ", returnsInTheDrill), func(t *testing.T) {
+			r := start(t, plan{})
+			heal := cut(r, far)
+			r.without(far)
+			// Hubs that have never counted a cloudlet leave it out of the roll call.
+			r.kill(r.nodes.Hubs[0])
+			r.must(os.RemoveAll(filepath.Join(r.layout.Dir, "config", "hubs", "h0.witness", "trace")))
+			r.crest("restore", "--empty")
+			r.nodes.Hubs[0].Revive()
+			r.crest("operation", "start", "spring", "--drill", "--wait", "0s")
+			want := map[string]call.State{r.call(household(0, attic)): call.Open}
+			if returnsInTheDrill {
+				heal()
+				r.awaitFollowing()
+				r.wantCalls(want)
+				r.call(household(1, attic))
+				r.callsUntil("the actor has called", func(p callsPage) bool { return len(p.Calls) == 2 })
+			}
+			r.crest("operation", "start", "storm", "--wait", "0s")
+			heal()
+			r.awaitFollowing()
+			r.settled()
+			r.wantCalls(want)
+		})
+	}
 }
 
 func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {

@@ -30,7 +30,8 @@ func (d division) purges() func(seq uint64, r record) bool {
 		if !o.IsPurged() {
 			end := ^uint64(0)
 			if i+1 < len(d.Operations) {
-				end = d.scopeOf(d.Operations[i+1].ID).Floor
+				next := d.scopeOf(d.Operations[i+1].ID)
+				end = max(next.Floor, next.Began)
 			}
 			left, ends = append(left, d.scopeOf(o.ID)), append(ends, end)
 		}
@@ -40,7 +41,7 @@ func (d division) purges() func(seq uint64, r record) bool {
 			return false
 		}
 		content, _, _ := decodeContent(r.content) // It has passed its checksum.
-		drill, isPlayed := d.Operations.EndedDrillAt(content.Origin.Latest)
+		drill, isPlayed := d.Operations.EndedDrillAt(content.Origin.ID.Producer, content.Origin.Latest)
 		for i, s := range left {
 			// A drill's report that was copied here later is the drill's.
 			if s.has(seq) && seq <= ends[i] && (!isPlayed || s.Operation <= drill.ID) {
@@ -64,7 +65,7 @@ func (s *state) hasPurged(entries []entry) bool {
 }
 
 func (s *state) progress() operation.Progress {
-	return operation.Progress{Running: s.Operations.Running().ID, Erased: s.Erased}
+	return operation.Progress{Running: s.Operations.Running().ID, Unwarned: s.scopeOf(s.Operations.Running().ID).Unwarned, Erased: s.Erased}
 }
 
 // Progress says how far this disk has followed the operations.

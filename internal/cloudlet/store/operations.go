@@ -23,6 +23,10 @@ type share struct {
 	Operation operation.ID `json:"operation"`
 	// Floor is the last report of earlier operations. No cut lies before it.
 	Floor uint64 `json:"floor"`
+	// Began is the last report that was saved before it began. The steps of the one before may have read that far.
+	Began uint64 `json:"began,omitempty"`
+	// Unwarned is the last report that was saved before the form said that this is a drill, if it is one. Those are real.
+	Unwarned uint64 `json:"unwarned,omitempty"`
 	// Kept are the earlier reports that it has too, for the sake of their calls.
 	Kept seqList `json:"kept,omitempty"`
 }
@@ -96,7 +100,7 @@ func (s scope) shows(seq uint64, r record) bool {
 		return s.has(seq)
 	}
 	content, _, _ := decodeContent(r.content) // Whoever reads it meets any error.
-	return !s.known.WasDrill(content.Origin.Latest)
+	return !s.known.WasDrill(content.Origin.ID.Producer, content.Origin.Latest)
 }
 
 // joined returns the division of a log that takes its twin's state.
@@ -113,6 +117,7 @@ func (d division) trimmed(keep uint64) division {
 	d.Shares = slices.Clone(d.Shares)
 	for i, s := range d.Shares {
 		end, _ := slices.BinarySearch(s.Kept, keep+1)
+		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Kept = min(s.Floor, keep), s.Kept[:end]
 	}
 	return d
@@ -128,6 +133,9 @@ func (s *Store) scope() scope {
 	}
 	return d.scopeOf(d.Operations.Running().ID)
 }
+
+// Floor returns the last report of earlier operations.
+func (s *Store) Floor() uint64 { return s.scope().Floor }
 
 // IsOfAnEndedOperation reports whether the report with a seq belongs only to those.
 func (s *Store) IsOfAnEndedOperation(seq uint64) bool { return !s.scope().has(seq) }
@@ -157,6 +165,8 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		return nil
 	}
 	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
+	before := now.scopeOf(was.Operations.Running().ID)
+	saidDrill := before.known.Running().Drill
 	for i, o := range now.Operations {
 		if o.ID <= was.Operations.Running().ID {
 			continue
@@ -169,6 +179,9 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		if err != nil {
 			return err
 		}
+		if next.Unwarned = before.Unwarned; !saidDrill {
+			next.Unwarned = s.Head()
+		}
 		now.Shares = append(now.Shares, next)
 	}
 	defer s.awaitTwin()
@@ -176,13 +189,16 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		if term != s.term.Load() {
 			return ErrPaused
 		}
+		if last := len(now.Shares) - 1; last >= len(was.Shares) && !saidDrill {
+			now.Shares[last].Unwarned = next.Head
+		}
 		next.division = next.joined(now)
 		s.families.Purge()
 		return s.commit(next)
 	})
 }
 
-// shareAfter leaves to a drill only what was surely saved before its end, and to a real operation only what it has counted.
+// shareAfter leaves to a drill only what was surely saved before its end. To a real operation, or a drill of which the form said nothing, it leaves only what that has counted.
 // Real calls that are carried over, or that the hubs may lack, are kept.
 func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, mayBePlea func(*report.Report) bool) (share, error) {
 	if hash, err := s.Hash(h.Cut); errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash {
@@ -190,22 +206,26 @@ func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h 
 	} else if err != nil {
 		return share{}, err
 	}
-	last, floor := ended.known.Running(), min(h.Counted, s.Head())
-	if last.Drill {
-		var err error
-		// Reports whose time is in doubt lie after the cut.
-		if floor, err = s.CutAt(ctx, id.Time().Add(-h.Drift)); err != nil && !errors.Is(err, ErrNoClock) {
+	// Reports whose time is in doubt lie after a cut.
+	began, err := s.CutAt(ctx, id.Time())
+	sure, failure := s.CutAt(ctx, id.Time().Add(-h.Drift))
+	for _, err := range []error{err, failure} {
+		if err != nil && !errors.Is(err, ErrNoClock) {
 			return share{}, err
 		}
 	}
-	next, callers := share{Operation: id, Floor: max(floor, ended.Floor)}, map[string]bool{}
+	last, floor := ended.known.Running(), min(h.Counted, s.Head())
+	if last.Drill && ended.Unwarned < sure {
+		floor = sure
+	}
+	next, callers := share{Operation: id, Floor: max(floor, ended.Floor), Began: began}, map[string]bool{}
 	from, carried := h.Sent, slices.Sorted(slices.Values(h.Carried))
 	if len(carried) > 0 {
 		from = min(from, max(carried[0], 1)-1)
 	}
-	err := s.scanIn(ended, from, next.Floor, func(saved Saved) error {
+	err = s.scanIn(ended, from, next.Floor, func(saved Saved) error {
 		_, isCarried := slices.BinarySearch(carried, saved.Seq)
-		mayLackIt := saved.Seq > h.Sent && (!last.Drill || ended.known.WasRealBefore(last.ID, saved.Received))
+		mayLackIt := saved.Seq > h.Sent && (!last.Drill || saved.Seq <= ended.Unwarned || ended.known.WasRealBefore(last.ID, s.Producer(), saved.Received))
 		if r := &saved.Report; isCarried || mayLackIt && (callers[r.Reporter] || mayBePlea(r)) {
 			next.Kept, callers[r.Reporter] = append(next.Kept, saved.Seq), r.Reporter != ""
 		}

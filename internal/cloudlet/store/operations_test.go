@@ -33,7 +33,11 @@ type plainDivision struct {
 	followed int
 	texts    []string
 	in       [][]operation.ID
-	isReal   []bool
+	// passedThrough has the operations that had a report, and ended without counting it.
+	passedThrough map[int][]operation.ID
+	// wasWarned means that the form said "exercise" for the last report, and has ever since.
+	wasWarned bool
+	isReal    []bool
 	// counted and sent are how far the hubs have got with the log.
 	counted, sent uint64
 }
@@ -61,7 +65,8 @@ func (m *plainDivision) save(*rapid.T) {
 	if must(m, err); repeated || seq != uint64(len(m.texts)+1) {
 		m.Fatalf("%q got the seq %d", text, seq)
 	}
-	m.isReal = append(m.isReal, !m.order.List.Running().Drill)
+	m.isReal = append(m.isReal, !m.order.List.Running().Drill || !m.order.List[m.followed-1].Drill)
+	m.wasWarned = m.order.List[m.followed-1].Drill
 	m.texts, m.in = append(m.texts, text), append(m.in, []operation.ID{m.order.List.Running().ID})
 }
 
@@ -69,7 +74,7 @@ func (m *plainDivision) save(*rapid.T) {
 func (m *plainDivision) link(t *rapid.T) {
 	m.tick()
 	must(m, m.store.Follow(context.Background(), m.order, isPleaText))
-	m.followed = len(m.order.List)
+	m.followed, m.wasWarned = len(m.order.List), m.wasWarned && m.order.List.Running().Drill
 	m.counted = rapid.Uint64Range(m.counted, m.store.Head()).Draw(t, "counted")
 	m.sent = rapid.Uint64Range(m.sent, m.store.Head()).Draw(t, "sent")
 }
@@ -87,8 +92,8 @@ func (m *plainDivision) begin(t *rapid.T) {
 		if isCarried {
 			h.Carried = append(h.Carried, seq)
 		}
-		if isOnlyACall := len(in) > 1; seq > m.counted && !ended.Drill && !isOnlyACall {
-			m.in[i] = []operation.ID{next.ID}
+		if isOnlyACall := len(in) > 1; seq > m.counted && !(ended.Drill && m.wasWarned) && !isOnlyACall {
+			m.in[i], m.passedThrough[i] = []operation.ID{next.ID}, append(m.passedThrough[i], ended.ID)
 		} else if isCarried || isPlea && seq > m.sent {
 			m.in[i] = append(in, next.ID)
 		}
@@ -142,7 +147,7 @@ func newPlainDivision(t *rapid.T) *plainDivision {
 	dir, err := os.MkdirTemp("", "crest-division-")
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	return &plainDivision{T: t, dir: dir}
+	return &plainDivision{T: t, dir: dir, passedThrough: map[int][]operation.ID{}}
 }
 
 func TestEachReportBelongsToTheOperationsThatAPlainModelGives(t *testing.T) {
@@ -177,7 +182,7 @@ func (m *plainDivision) purge(t *rapid.T) {
 		return err
 	}))
 	for i, text := range m.texts {
-		stays := slices.ContainsFunc(m.in[i], func(id operation.ID) bool { return !slices.Contains(m.order.List.Purged(), id) })
+		stays := slices.ContainsFunc(slices.Concat(m.in[i], m.passedThrough[i]), func(id operation.ID) bool { return !slices.Contains(m.order.List.Purged(), id) })
 		if inLog, hasPhoto := bytes.Contains(log, []byte(text)), bytes.Contains(photos, []byte(text)); inLog != stays || hasPhoto != stays {
 			m.Fatalf("%q should stay: %v. Its text does: %v, and its photo: %v", text, stays, inLog, hasPhoto)
 		}

@@ -87,7 +87,7 @@ func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 	if j.closed { // A request was under way as the desk ended.
 		return 0, calls.ErrBehind
 	}
-	e = homeward.WithoutEndedDrills(e, j.desk.Operations)
+	e = homeward.WithoutEndedDrills(e, j.desk.Operations, func(cloudlet string) bool { return j.desk.Trunk == nil && cloudlet == j.desk.API.Hub })
 	if d := e.Decision; d != nil && !e.Again {
 		if err := j.keep(d); err != nil {
 			return 0, err

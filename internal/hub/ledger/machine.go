@@ -329,7 +329,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.Provisional != nil:
 		return m.decideProvisional(*c.Provisional), nil
 	case c.Calls != nil:
-		return m.decideCalls(homeward.WithoutEndedDrills(c.Calls, m.operations.list))
+		return m.decideCalls(homeward.WithoutEndedDrills(c.Calls, m.operations.list, m.operations.isFollowedBy))
 	case c.Marks != nil:
 		return effect{fact: fact{Marks: len(c.Marks)}, marks: m.marksWith(c.Marks)}, nil
 	}

@@ -79,6 +79,10 @@ func (o operationMemory) last() keptFact[*beganFact] {
 	return o.began[len(o.began)-1]
 }
 
+func (o operationMemory) isFollowedBy(cloudlet string) bool {
+	return o.progress[operation.CloudletNode(cloudlet)].Running >= o.held
+}
+
 // Operations lists every operation, the running one last. It is never empty.
 func (l *Ledger) Operations() operation.List { return new(l.view()).listOperations() }
 
@@ -170,6 +174,8 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 			return effect{}, err
 		}
 		f.Handovers = m.handovers(b.Handovers)
+		ended.Unwarned = m.unwarned(ended)
+		f.Operations = f.Operations.Join(operation.List{ended})
 	}
 	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
 	if f.AfterRestore && m.reborn {
@@ -202,6 +208,18 @@ func (m *memory) checkBeginning(b *Beginning) error {
 		return ErrCallsCame
 	}
 	return nil
+}
+
+// unwarned names the cloudlets that have not followed a drill, and were last known to work in a real operation.
+func (m *memory) unwarned(drill operation.Operation) (ids []string) {
+	list := m.listOperations()
+	for _, member := range m.fleet() {
+		last := m.operations.progress[operation.CloudletNode(member.ID)].Running
+		if i, _ := list.Index(last); drill.Drill && last < drill.ID && !list[i].Drill {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }
 
 // handovers adds how far each cloudlet's log has been counted.

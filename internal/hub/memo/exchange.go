@@ -22,7 +22,7 @@ type exchange struct {
 	pass func([]byte, error)
 	// expected is the kind of message that the cloudlet owes, or 0.
 	expected byte
-	// holding keeps the rounds' messages in held, while the cloudlet may know more than the ledger.
+	// holding keeps the rounds' messages in held, while the cloudlet may know more than the ledger, or has yet to pass the Gate.
 	holding bool
 	held    [][]byte
 	ended   bool
@@ -138,7 +138,8 @@ func (e *exchange) takeHead(theirs head) {
 		e.agree(theirs)
 		return
 	}
-	e.expected, e.holding = link.MemoBody, ahead
+	mayBeInAnEndedOperation := e.ledger.Operation().ID != 0
+	e.expected, e.holding = link.MemoBody, ahead || mayBeInAnEndedOperation
 	_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended says so to its handler
 }
 

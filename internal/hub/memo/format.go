@@ -208,6 +208,10 @@ func writeOperations(w *wire.Writer, list operation.List) {
 		w.Bool(o.Drill)
 		w.Int(int64(o.Drift))
 		w.Int(o.Purged.At)
+		w.Len(len(o.Unwarned))
+		for _, id := range o.Unwarned {
+			w.Text(id)
+		}
 	}
 }
 
@@ -215,6 +219,9 @@ func readOperations(r *wire.Reader) (list operation.List) {
 	for r.More() {
 		o := operation.Operation{ID: operation.ID(r.Int()), Name: r.Text(), Drill: r.Bool(), Drift: time.Duration(r.Int())}
 		o.Purged.At = r.Int()
+		for range r.Len() {
+			o.Unwarned = append(o.Unwarned, r.Text())
+		}
 		list = list.Join(operation.List{o})
 	}
 	return list

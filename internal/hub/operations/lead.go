@@ -45,10 +45,11 @@ type visit struct {
 }
 
 // NewLead first begins the running operation again, if a restore has gone back to an ended one. The hub must then start again.
-func NewLead(ctx context.Context, l *ledger.Ledger) (*Lead, error) {
+func (s *Service) NewLead(ctx context.Context) (*Lead, error) {
+	l := s.Ledger
 	if l.HoldsEndedOperation() {
 		slog.Warn("the ledger is of an operation that has ended, so the running one begins again")
-		if err := l.Begin(ledger.Beginning{Operation: l.Operations().Running()}); err != nil {
+		if err := l.Begin(ledger.Beginning{Operation: l.Operations().Running(), Calls: s.restoredDecisions(ctx)}); err != nil {
 			return nil, err
 		}
 		return nil, ledger.ErrNextOperation
@@ -75,7 +76,7 @@ func (l *Lead) Admit(conn *link.Conn, hasMemo bool, follows func()) (now bool) {
 	if !isOwn || v.conn != conn {
 		return false
 	}
-	if hasMemo {
+	if hasMemo = hasMemo && l.isKnownToFollow(conn.Peer()); hasMemo {
 		v.start()
 		v.follows.Store(true)
 		follows = nil
@@ -86,11 +87,26 @@ func (l *Lead) Admit(conn *link.Conn, hasMemo bool, follows func()) (now bool) {
 	return hasMemo
 }
 
+func (l *Lead) isKnownToFollow(cloudlet string) bool {
+	return l.ledger.Progress()[operation.CloudletNode(cloudlet)].Running >= l.ledger.Operation().ID
+}
+
+// awaitNote returns once the ledger has it that a cloudlet follows. Until then it would leave out any real call from the time of a drill.
+func (l *Lead) awaitNote(v *visit) {
+	for changed := l.ledger.Changed(); !l.isKnownToFollow(v.conn.Peer()); changed = l.ledger.Changed() {
+		select {
+		case <-changed:
+		case <-v.asker.Done():
+			return
+		}
+	}
+}
+
 // isDone reports whether the ledger has it that a cloudlet and its mirror have done all that the operations ask.
 func (l *Lead) isDone(cloudlet string) bool {
 	list, progress := l.ledger.Operations(), l.ledger.Progress()
 	mirrorMatters := len(list.Purged()) > 0 && l.ledger.Marks()[cloudlet].Mirrored
-	return progress[cloudletNode(cloudlet)].Covers(list) && (!mirrorMatters || progress[mirrorNode(cloudlet)].Covers(list))
+	return progress[operation.CloudletNode(cloudlet)].Covers(list) && (!mirrorMatters || progress[mirrorNode(cloudlet)].Covers(list))
 }
 
 // ask gives a cloudlet its order until it has done all of it, or the link ends. It calls follows, unless that is nil, at the first answer.
@@ -104,9 +120,13 @@ func (l *Lead) ask(v *visit, follows func()) {
 		if err != nil && !errors.As(err, new(dispatch.Refusal)) {
 			return
 		}
+		if err == nil {
+			l.note(cloudlet, reply)
+			l.awaitNote(v)
+		}
 		// One that cannot follow yet, as while it holds reports for its mirror, still has its calls taken. The ledger leaves out a drill's.
 		if v.start(); err == nil {
-			if l.note(cloudlet, reply); follows != nil {
+			if follows != nil {
 				v.follows.Store(true)
 				follows()
 				follows = nil
@@ -122,7 +142,7 @@ func (l *Lead) ask(v *visit, follows func()) {
 }
 
 func (l *Lead) note(cloudlet string, reply operation.Reply) {
-	news := map[string]operation.Progress{cloudletNode(cloudlet): reply.Progress}
+	news := map[string]operation.Progress{operation.CloudletNode(cloudlet): reply.Progress}
 	if reply.Mirror != nil {
 		news[mirrorNode(cloudlet)] = *reply.Mirror
 	}

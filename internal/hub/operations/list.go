@@ -29,13 +29,12 @@ func (s *Service) List() (all []operation.Listed) {
 func (s *Service) yetToFollow(id operation.ID) []string {
 	ids, progress, epoch := []string{}, s.Ledger.Progress(), s.Ledger.FirstRules().Settings.EpochOf(s.Clock.Now())
 	for _, m := range s.Ledger.Fleet() {
-		if progress[cloudletNode(m.ID)].Running < id && !m.Revoked && !m.RetiredBy(epoch) {
+		if progress[operation.CloudletNode(m.ID)].Running < id && !m.Revoked && !m.RetiredBy(epoch) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
 }
 
-func hubNode(id string) string      { return "hub " + id }
-func cloudletNode(id string) string { return "cloudlet " + id }
-func mirrorNode(id string) string   { return "mirror of " + id }
+func hubNode(id string) string    { return "hub " + id }
+func mirrorNode(id string) string { return "mirror of " + id }

@@ -103,7 +103,7 @@ func (s *Service) yetToErase(id operation.ID) []string {
 		} else if m.Retired != nil {
 			remark = " (retired)"
 		}
-		add(cloudletNode(m.ID), remark)
+		add(operation.CloudletNode(m.ID), remark)
 		if _, isKnown := progress[mirrorNode(m.ID)]; isKnown || marks[m.ID].Mirrored {
 			add(mirrorNode(m.ID), remark)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -60,15 +61,23 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	} else if r.Drill && !ended.Drill {
 		silent, err = s.Silent(ctx, s.inService())
 	}
+	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
+	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
+	}
 	left, failure := s.Calls.Unfinished(ctx, ended.Drill && ended.ID != 0 || !ended.Drill && !r.Drill)
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {
 	case err != nil:
 		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
-	case ended.Drill: // A real call may have come just too late for the operation before.
-		list := s.Ledger.Operations()
-		left.Messages, left.Decisions = slices.DeleteFunc(left.Messages, func(q *call.Quote) bool { return !list.WasRealBefore(ended.ID, q.Received) }), nil
+	case ended.Drill: // A real call may have come too late for the operation before, or from a form that did not say "exercise" yet.
+		list, progress := s.Ledger.Operations(), s.Ledger.Progress()
+		isPlayed := func(q *call.Quote) bool {
+			known := progress[operation.CloudletNode(q.Producer)]
+			wasUnwarned := known.Running == ended.ID && q.Seq != 0 && q.Seq <= known.Unwarned
+			return !wasUnwarned && !list.WasRealBefore(ended.ID, q.Origin.Producer, q.Received)
+		}
+		left.Messages, left.Decisions = slices.DeleteFunc(left.Messages, isPlayed), nil
 	case left.Rows > 0 && r.Drill:
 		return refuse(closeBeforeADrill, left.Rows)
 	case left.Rows > 0 && !r.Carry:
@@ -96,4 +105,18 @@ func someOf(ids []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(ids[:most], ", "), len(ids)-most)
 	}
 	return strings.Join(ids, ", ")
+}
+
+// restoredDecisions returns those on the open calls of a backup from an ended real operation. The cloudlets send again the calls that were carried, and they find their owners.
+func (s *Service) restoredDecisions(ctx context.Context) []*call.Entry {
+	list, held := s.Ledger.Operations(), s.Ledger.Operation()
+	if i, _ := list.Index(held.ID); slices.ContainsFunc(list[i:], func(o operation.Operation) bool { return o.Drill || o.IsPurged() }) {
+		return nil
+	}
+	left, err := s.Calls.Unfinished(ctx, true)
+	if err != nil {
+		slog.Warn("cannot read the backup's calls in time, so make the decisions on them again", "error", err)
+		return nil
+	}
+	return calls.Unfinished{Decisions: left.Decisions}.Journal(s.Clock.Now().UTC())
 }

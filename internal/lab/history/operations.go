@@ -38,6 +38,8 @@ type Word struct {
 	Scene          int
 	IsPlea         bool
 	Sent, Saved    time.Time
+	// SaidReal means that its receipt did not say "exercise".
+	SaidReal bool
 	// Untimed means that its cloudlet may not know when it came. Copied means that it was also carried to another.
 	Untimed, Copied bool
 	// ClosedIn is the operation in which a commander closed its call, or "".
@@ -75,7 +77,7 @@ func (s *Season) During(w Word) (first, last int) {
 // IsPlayed reports whether a report was surely saved in a drill.
 func (s *Season) IsPlayed(w Word) bool {
 	first, last := s.During(w)
-	return first == last && s.Operations[first].Drill && !w.Untimed
+	return first == last && s.Operations[first].Drill && !w.Untimed && !w.SaidReal
 }
 
 // Judge returns the broken promises, and how many cases could have broken each.
@@ -89,8 +91,8 @@ func (s *Season) Judge() (broken []Violation, judged map[Promise]int) {
 	running, mayCount := s.Operations[len(s.Operations)-1], map[int]uint64{}
 	for _, w := range s.Words {
 		first, last := s.During(w)
-		isReal := !slices.ContainsFunc(s.Operations[first:last+1], func(o Played) bool { return o.Drill })
-		if !w.IsPlea && (last > w.Scene || w.Untimed) {
+		isReal := w.SaidReal || !slices.ContainsFunc(s.Operations[first:last+1], func(o Played) bool { return o.Drill })
+		if !w.IsPlea && (last > w.Scene || w.Untimed || w.SaidReal) {
 			mayCount[w.Scene]++
 		}
 		if w.IsPlea && isReal && w.ClosedIn == "" {

@@ -148,9 +148,9 @@ func (s *season) submit(ctx context.Context, at *station, r map[string]any, w *h
 	}
 	_ = form.Close()
 	for w.Sent = time.Now(); ctx.Err() == nil; sleep.For(ctx, time.Second) {
-		status, _, _ := s.exchange(ctx, http.MethodPost, at.process.URL+"/v1/reports", http.Header{"Content-Type": {form.FormDataContentType()}}, bytes.NewReader(body.Bytes()))
-		if status/100 == 2 {
-			w.Saved, w.Untimed, w.Cloudlet = time.Now(), status == http.StatusAccepted, at.ID
+		answer, _, _ := s.roundTrip(ctx, http.MethodPost, at.process.URL+"/v1/reports", http.Header{"Content-Type": {form.FormDataContentType()}}, bytes.NewReader(body.Bytes()))
+		if w.Untimed = w.Untimed || answer.StatusCode != http.StatusCreated && answer.StatusCode/100 == 2; answer.StatusCode/100 == 2 { // Held, or saved by an earlier try.
+			w.Saved, w.SaidReal, w.Cloudlet = time.Now(), answer.Header.Get("Crest-Exercise") == "", at.ID
 			note(s.run, &s.Words, *w)
 			return
 		}
@@ -230,7 +230,7 @@ func (s *season) start(ctx context.Context, dice *rand.Rand, faults *sync.WaitGr
 			next.Asked = time.Now()
 			s.strikeNow(ctx, dice, faults)
 		}
-		said, err := s.onFolder(ctx, args...)
+		said, err := s.onFolder(ctx, append(args, "--wait", "0s")...)
 		if s.say.Print(said); err == nil || s.isRunning(ctx, next.Name) {
 			break
 		}

@@ -30,6 +30,8 @@ type Operation struct {
 	By string `json:"by,omitempty"`
 	// Drift is how far some cloudlet's clock may have fallen behind by the time that it began.
 	Drift time.Duration `json:"drift_ns,omitempty"`
+	// Unwarned, in a drill that has ended, are the cloudlets whose forms may never have said so. What they saved is real.
+	Unwarned []string `json:"unwarned,omitempty"`
 	// Purged is zero unless its records are to be deleted everywhere.
 	Purged Purge `json:"purged,omitzero"`
 }
@@ -92,6 +94,9 @@ func (l List) Join(other List) List {
 		} else {
 			known := &both[i]
 			known.By, known.Drill = cmp.Or(known.By, o.By), known.Drill || o.Drill
+			if len(known.Unwarned) == 0 {
+				known.Unwarned = o.Unwarned
+			}
 			if known.Purged.By == "" && o.IsPurged() {
 				known.Purged = o.Purged
 			}
@@ -117,25 +122,25 @@ func (l List) WithoutAuthors() List {
 	return l
 }
 
-// EndedDrillAt returns the drill that has ended, and was surely running when a cloudlet's clock read t. A zero t is unknown.
-func (l List) EndedDrillAt(t time.Time) (_ Operation, found bool) {
+// EndedDrillAt returns the drill that has ended, and was surely running at a cloudlet when its clock read t. A zero t is unknown.
+func (l List) EndedDrillAt(cloudlet string, t time.Time) (_ Operation, found bool) {
 	for i := 1; i < len(l) && !t.IsZero(); i++ {
 		if drill, next := l[i-1], l[i]; drill.Drill && !t.Before(drill.ID.Time()) && t.Before(next.ID.Time().Add(-next.Drift)) {
-			return drill, true
+			return drill, !slices.Contains(drill.Unwarned, cloudlet)
 		}
 	}
 	return Operation{}, false
 }
 
 // WasDrill reports whether there is an EndedDrillAt.
-func (l List) WasDrill(t time.Time) bool {
-	_, found := l.EndedDrillAt(t)
+func (l List) WasDrill(cloudlet string, t time.Time) bool {
+	_, found := l.EndedDrillAt(cloudlet, t)
 	return found
 }
 
 // WasRealBefore reports whether a time lies in a real operation before some other.
-func (l List) WasRealBefore(id ID, t time.Time) bool {
-	return !t.IsZero() && t.Before(id.Time()) && !l.WasDrill(t)
+func (l List) WasRealBefore(id ID, cloudlet string, t time.Time) bool {
+	return !t.IsZero() && t.Before(id.Time()) && !l.WasDrill(cloudlet, t)
 }
 
 // Purged lists the operations whose records are to be deleted.

@@ -29,9 +29,14 @@ type Handover struct {
 // Progress is how far one node has followed a List.
 type Progress struct {
 	Running ID `json:"running"`
+	// Unwarned, in a drill, is the last report that a cloudlet saved before its form said so.
+	Unwarned uint64 `json:"unwarned,omitempty"`
 	// Erased are the purged operations of which it holds nothing.
 	Erased []ID `json:"erased,omitempty"`
 }
+
+// CloudletNode is the name under which the hubs keep a cloudlet's Progress.
+func CloudletNode(id string) string { return "cloudlet " + id }
 
 // Covers reports whether the node has done all that a list asks.
 func (p Progress) Covers(l List) bool {
@@ -40,7 +45,7 @@ func (p Progress) Covers(l List) bool {
 
 // Equal reports whether two say the same.
 func (p Progress) Equal(other Progress) bool {
-	return p.Running == other.Running && slices.Equal(p.Erased, other.Erased)
+	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Erased, other.Erased)
 }
 
 // Reply is a cloudlet's answer to an Order.

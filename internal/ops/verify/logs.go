@@ -100,6 +100,9 @@ func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (*tally.Windo
 	if head := l.store.Head(); head < p.Cut {
 		return nil, fmt.Errorf("%w: its log ends at %d", errGone, head)
 	}
+	if start := tally.Start(p.Cuts); len(p.Earlier) > 0 && start < l.store.Floor() {
+		return nil, fmt.Errorf("the step's window begins at report %d, in an earlier operation", start+1)
+	}
 	return l.votes.Window(reader, p.Cuts, tally.Final)
 }
 
