@@ -73,8 +73,7 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	case ended.Drill: // A real call may have come too late for the operation before, or from a form that did not say "exercise" yet.
 		list, progress := s.Ledger.Operations(), s.Ledger.Progress()
 		isPlayed := func(q *call.Quote) bool {
-			known := progress[operation.CloudletNode(q.Producer)]
-			wasUnwarned := known.Running == ended.ID && q.Seq != 0 && q.Seq <= known.Unwarned
+			wasUnwarned := q.Seq != 0 && q.Seq <= progress[operation.CloudletNode(q.Producer)].Unwarned // It may have been away since an earlier drill.
 			return !wasUnwarned && !list.WasRealBefore(ended.ID, q.Origin.Producer, q.Received)
 		}
 		left.Messages, left.Decisions = slices.DeleteFunc(left.Messages, isPlayed), nil
