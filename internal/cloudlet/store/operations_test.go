@@ -92,7 +92,7 @@ func (m *plainDivision) begin(t *rapid.T) {
 		if isCarried {
 			h.Carried = append(h.Carried, seq)
 		}
-		if isOnlyACall := len(in) > 1; seq > m.counted && !(ended.Drill && m.wasWarned) && !isOnlyACall {
+		if isOnlyACall := len(in) > 1; seq > m.counted && (!ended.Drill || !m.wasWarned) && !isOnlyACall {
 			m.in[i], m.passedThrough[i] = []operation.ID{next.ID}, append(m.passedThrough[i], ended.ID)
 		} else if isCarried || isPlea && seq > m.sent {
 			m.in[i] = append(in, next.ID)

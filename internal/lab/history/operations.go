@@ -89,8 +89,12 @@ func (s *Season) Judge() (broken []Violation, judged map[Promise]int) {
 		}
 	}
 	running, mayCount := s.Operations[len(s.Operations)-1], map[int]uint64{}
+	hasWarned := map[int]bool{} // A receipt that says "real" excuses its report, so not all of a drill's may say so.
 	for _, w := range s.Words {
 		first, last := s.During(w)
+		if first == last && s.Operations[first].Drill {
+			hasWarned[first] = hasWarned[first] || !w.SaidReal
+		}
 		isReal := w.SaidReal || !slices.ContainsFunc(s.Operations[first:last+1], func(o Played) bool { return o.Drill })
 		if !w.IsPlea && (last > w.Scene || w.Untimed || w.SaidReal) {
 			mayCount[w.Scene]++
@@ -113,6 +117,9 @@ func (s *Season) Judge() (broken []Violation, judged map[Promise]int) {
 			}
 		}
 		check(Clean, !o.Started.Before(o.Asked.Add(-switchDoubt)), "%q is dated %v, and was first asked for at %v", o.Name, o.Started, o.Asked)
+		if warned, hasReceipts := hasWarned[i]; hasReceipts {
+			check(Marked, warned, "no receipt in the drill %q said that it is an exercise", o.Name)
+		}
 		for what, says := range o.SaysExercise {
 			check(Marked, says == o.Drill, "in %q, %s says that it is an exercise: %v", o.Name, what, says)
 		}
