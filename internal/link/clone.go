@@ -45,7 +45,9 @@ func (m *member) probeDisplaced(d *displaced, left int) {
 	if p.Ask = true; d.firstProbe == 0 {
 		d.firstProbe = p.Number
 	}
-	_ = m.send(budget.Control, datagram{kindBrief, d.id, d.keys.current.seal(rankingLane, p)}, d.route) // it is lost like any other
+	probe := datagram{kindBrief, d.id, d.keys.current.seal(rankingLane, p)}
+	m.account.StretchGrace(probe.ipSize(d.route))
+	_ = m.send(budget.Control, probe, d.route) // it is lost like any other
 	wait := cloneProbeGap
 	if left == 1 {
 		wait = m.patience()

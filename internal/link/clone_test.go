@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/link/lane"
 )
 
@@ -111,10 +110,11 @@ func TestACloneIsFoundOnALinkThatHasSpentBothWays(t *testing.T) {
 		clone := s.startClone()
 		defer clone.dialer.Close()
 		go clone.stayLinked(t.Context())
-		var wrong error
 		if !r.findsClone(10 * time.Second) {
-			wrong = fmt.Errorf("the hub has not noticed the clone, which has sent %d bytes", clone.up.since(time.Time{}))
+			t.Errorf("the hub has not noticed the clone, which has sent %d bytes", clone.up.since(time.Time{}))
 		}
-		knownbug.Always(t, "clone-on-a-spent-link", wrong)
+		if sent := s.down.since(time.Time{}) + clone.down.since(time.Time{}); sent > 12_000*9/16 {
+			t.Errorf("the leader has sent %d bytes, which leaves a stand-in too few", sent)
+		}
 	})
 }

@@ -69,6 +69,9 @@ func (m *member) replyInTurn(d datagram, to route) {
 func (m *member) sendReply() {
 	if m.unsent.Load() != nil && m.flow.MaySend(time.Now(), share.Ranking) {
 		if r := m.unsent.Swap(nil); r != nil && !m.revoked.Load() {
+			if r.kind == kindWelcome {
+				m.account.StretchGrace(r.ipSize(r.to))
+			}
 			_ = m.send(budget.Control, r.datagram, r.to) // a lost packet like any other
 		}
 	}

@@ -176,6 +176,10 @@ func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	if p.Piece != nil {
 		class = c.classOf(id)
 	}
+	// A cloudlet's probes of a silent hub leave the reserve to its next process, which may be a clone that must be noticed.
+	if !c.streams.atHub && p.Ask && l.Retrying() && !answers {
+		class = budget.Ranking
+	}
 	// If another sender has just taken the room, this is a lost packet like any other.
 	size := c.transmit(id, class, p)
 	c.pacer.sent(now, size, id, p.Piece != nil)

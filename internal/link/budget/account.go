@@ -104,11 +104,11 @@ func newAccount(limits Limits, epoch time.Duration, renew func(bool)) *Account {
 // lease is how far spending may run ahead of the record on disk. A crash forfeits it.
 // Short epochs get more, to write less often: what they forfeit is soon back.
 // A daily cap gets less, since it stays forfeit for a day, and so does a standby, which is slow to earn.
-// A cloudlet's shrinks as its budget runs out, so that a restart, or a copy of its record, still finds room to link.
+// A cloudlet's shrinks to half of what is left, so that a restart, or a copy of its record, still finds room to link.
 func (a *Account) lease() int64 {
 	lease := a.leaseOf(a.earning())
 	if atCloudlet := a.claim.grace == 0 && a.standby == 0; atCloudlet {
-		return min(lease, max(a.left()-a.controlReserve(), 0)+leastLease)
+		return min(lease, max(a.left()-a.controlReserve(), 0)/2+leastLease)
 	}
 	return lease
 }

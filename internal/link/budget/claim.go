@@ -181,3 +181,19 @@ func (a *Account) Share(spent int64) {
 		a.epoch.count(unknown, 0)
 	}
 }
+
+// StretchGrace makes room for a packet of a handshake, at a leader whose claims are refused and whose grace is spent. It
+// turns so much of the grace into an earlier one, at that price, just as a change of leader would. The stand-in's part is thus kept.
+func (a *Account) StretchGrace(size int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := &a.claim
+	if !c.refused || c.holds() || c.earlier == 0 || isAhead(a.lossEnds) {
+		return
+	}
+	lacking := int64(size) - a.claimRoom(Control)
+	if lacking > 0 && lacking <= c.graceUsed.used() && c.surcharge(lacking)+int64(size) <= a.windowRoom(Control) {
+		a.epoch.count(c.surcharge(lacking), 0)
+		c.graceUsed.takeBack(lacking)
+	}
+}

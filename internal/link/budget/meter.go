@@ -91,3 +91,12 @@ func (m *meter) untilMore() time.Duration {
 	}
 	return max(time.Until(m.charges[0].expires), time.Millisecond)
 }
+
+// takeBack removes the newest bytes, of which there must be so many.
+func (m *meter) takeBack(bytes int64) {
+	m.total -= bytes
+	for i := len(m.charges) - 1; bytes > 0; i-- {
+		taken := min(m.charges[i].total, bytes)
+		m.charges[i].total, bytes = m.charges[i].total-taken, bytes-taken
+	}
+}
