@@ -49,9 +49,9 @@ func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	}
 	if withLease && a.epoch.limit > 0 {
 		e.lease = a.lease()
-	} else {
-		a.leased = a.drawn()
 	}
+	// The record may take effect before its writer knows. So a lease that has shrunk holds at once.
+	a.leased = min(a.leased, a.drawn()+e.lease)
 	e.epoch = a.epoch.saved(a.claim.surcharges(e.lease)...)
 	return e, a.drawn() + e.lease
 }
