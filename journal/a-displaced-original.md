@@ -37,4 +37,12 @@ Seed 60 of the simulator, at dcdc55e2, counted a cloudlet whose clone had run fo
 The cloudlet restarted, forfeited its lease, got no welcome, and spent its reserve on hellos. The clone copied that record, and never sent a byte.
 
 *Tried and reverted* (0db8a4c5, "Keep room for a welcome while a cloudlet refuses the leader's claims"): the welcome came, but the leader had 72 bytes left for the link. The cloudlet spent its reserve on probes instead, and the seed failed as before.
-By arithmetic, keeping 500 bytes from the probes would buy the clone one hello, to one of three hubs, which the leader could not answer. With both ways spent, a clone is noticed only once bytes have come back. One that is stopped before then is never noticed.
+The wrong conclusion was that nothing could be done within the budget, and a change to the judge was proposed and turned down. The spent state was the product's own doing, in three ways:
+
+| Cause | Change |
+|---|---|
+| A leader whose claims are refused had one grace for a whole epoch | It turns some of that into an earlier leader's, at the same threefold price, for a welcome or a probe of a displaced session. The bound is that for any number of leaders. |
+| A cloudlet's probes of a silent hub could take its whole reserve | They leave the reserve alone. |
+| A crash forfeited all but the reserve | It forfeits at most half of what is left. |
+
+The three were tried only together. The third broke `TestNoWindowExceedsTheLimitThroughTakeovers`, with 13,000 bytes of 12,000: a record with a smaller lease could take effect while the larger was still being spent. A lease that shrinks now holds at once.
