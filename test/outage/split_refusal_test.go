@@ -8,7 +8,6 @@ import (
 )
 
 func TestASplitThatCannotDivideItsEventIsRefusedAtOnce(t *testing.T) {
-	t.Parallel()
 	r := start(t, plan{window: "all"})
 	annex := market
 	annex.text += " on Tarpon Street"
