@@ -51,6 +51,8 @@ type Config struct {
 	Ledger Ledger
 	// CutOff means that any cloudlet may be out of reach, so the first ranking waits for none, and that the past is left to the hubs.
 	CutOff bool
+	// Alone means that the cluster has no other hub, so that this one begins to lead only when it has been down.
+	Alone bool
 	// Votes may be nil.
 	Votes VoteStore
 	// Link describes a cloudlet's link. If it is nil, all are idle.

@@ -7,6 +7,7 @@ import "time"
 // while fewer than half are linked, and four times while none is. Once most are,
 // a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
 // The longer waits end waitBy after an epoch's end, which leaves time for two exchanges and a commit, or once a hub that started before then has had waitAtLeast.
+// That is for the deadline of a failover. A lone hub has none, and its start may have taken most of that time, so it gets twice gatherFor.
 // But no wait ends while many are awaited and calls keep coming, for up to gatherAtMost: the hub or its line is then only behind.
 const (
 	gatherFor    = 5 * time.Second
@@ -78,8 +79,11 @@ func (c *Coordinator) gather(epoch int64) {
 	default:
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}
-	due := c.settings.End(epoch).Add(waitBy)
-	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(waitAtLeast))) {
+	due, atLeast := c.settings.End(epoch).Add(waitBy), waitAtLeast
+	if c.config.Alone {
+		atLeast = 2 * gatherFor
+	}
+	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(atLeast))) {
 		g.from = time.Time{}
 	}
 }

@@ -30,6 +30,22 @@ func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
 	}
 }
 
+func TestALoneHubThatWasSlowToStartWaitsAsLongForItsFleet(t *testing.T) {
+	for _, started := range []time.Duration{28 * time.Second, 31 * time.Second, 34 * time.Second} {
+		f := newIdleFleet(t, 2)
+		f.runUntil(27 * time.Second)
+		f.config.Alone = true
+		f.succeed(started)
+		for i, id := range []string{"p0", "p1"} {
+			f.runUntil(started + 7*time.Second + time.Duration(i)*600*time.Millisecond)
+			f.call(id)
+		}
+		if f.runUntil(45 * time.Second); !slices.Equal(f.sizes(2), [][2]int{{2, 0}}) {
+			t.Errorf("started at %v, the revisions have %v producers and missing", started, f.sizes(2))
+		}
+	}
+}
+
 // A starved hub takes 20 s over the hellos of its fleet.
 func TestANewLeaderThatIsStillTakingHellosLeavesNobodyOut(t *testing.T) {
 	const fleet = 100

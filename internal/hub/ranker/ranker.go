@@ -144,6 +144,7 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	if r.links.HasSuccessor() {
 		setup.Brief = r.links.Brief
 	}
+	setup.Alone = !r.links.HasSuccessor() && !r.CutOff
 	r.coordinator = rounds.NewCoordinator(setup, r.heardThrough())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
