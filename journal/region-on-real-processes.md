@@ -74,3 +74,13 @@ So the standby, which met the daily goal on 100 cloudlets in virtual time, gains
 [The cause was traced later](a-full-line.md). No logs were kept of these runs. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
 
 The wrong guess was that a tenth of the fleet, on lines of full size, says much about the whole.
+
+## After the fixes
+
+[A full line](a-full-line.md) traces the failure. At 3cef8588, the same fleet ran once more in virtual time on a new seed, 930117, for eight true epochs, with `--fail-leader replace --fail-every 4`. No violation was found in 13 rankings and 3,900 of districts.
+
+| Epoch | 1 | 2 | 3 | 4, site lost | 5 | 6 | 7 | 8, site lost |
+|---|---|---|---|---|---|---|---|---|
+| All healthy covered, s | 2.97 | 2.14 | 2.15 | 4.00 | 1.85 | 2.45 | 2.50 | 8.59 |
+
+The first epoch's first ranking came at 2.11 s, and lacked one healthy cloudlet. A cloudlet took 5.6 KB an epoch, the hubs sent each other 8.4 MB, and a hub's disk grew by 9.3 MB.
