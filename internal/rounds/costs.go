@@ -14,6 +14,8 @@ const (
 	dearFrom, dearEpoch = 500 * time.Millisecond, 10 * time.Second
 	// After leastShareEpochs in which it has got nowhere, the backlog runs as if they were cheap, until it has made a step.
 	leastShareEpochs = 6
+	// It waits only promptShareEpochs while rankings are out within promptWithin of their cuts, since the hub then has time to spare.
+	promptShareEpochs, promptWithin = 2, 2 * time.Second
 	// A ranking that is ready lets a cheap revision end, if that began at most finishWithin ago.
 	finishWithin = 100 * time.Millisecond
 )
@@ -30,6 +32,8 @@ type costs struct {
 	// commitTakes is the time of the last commit. The one since began at proposedAt, unless that is zero.
 	commitTakes time.Duration
 	proposedAt  time.Time
+	// wasPrompt is of the latest regular ranking.
+	wasPrompt bool
 }
 
 // worker computes the backlog's steps, one at a time, since each commit makes any other begin again.
@@ -51,7 +55,9 @@ func (c *costs) noteCommitted(now time.Time) {
 	}
 }
 
-func (c *costs) nextEpoch() {
+// nextEpoch follows a regular ranking, which came so long after its cut.
+func (c *costs) nextEpoch(delay time.Duration) {
+	c.wasPrompt = delay < promptWithin
 	c.computing, c.behindBy, c.lineBehindBy = [2]time.Duration{0, c.computing[0]}, 0, 0
 }
 
@@ -89,7 +95,11 @@ func (c *costs) longestComputing() time.Duration { return max(c.computing[0], c.
 
 // keepsBacklogOut reports whether steps are dear, and the backlog has had its least share.
 func (c *Coordinator) keepsBacklogOut() bool {
-	return c.stepsAreDear() && c.state.Epoch < c.worker.servedIn+leastShareEpochs
+	epochs := int64(leastShareEpochs)
+	if c.wasPrompt {
+		epochs = promptShareEpochs
+	}
+	return c.stepsAreDear() && c.state.Epoch < c.worker.servedIn+epochs
 }
 
 // dearLead returns how long before an epoch's end the backlog then stops, so that its last step is in before Learn begins.

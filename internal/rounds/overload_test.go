@@ -153,3 +153,27 @@ func TestAStragglerOfAStarvedHubDoesNotWaitForOlderJobs(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
 	}
 }
+
+// A revision takes longer than the gap that epochs of 10 s leave to a dear backlog.
+func TestAHubWhoseRankingsArePromptDoesNotKeepARevisionWaiting(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.reportAt("p1", 15*time.Second, 25*time.Second)
+	f.runUntil(12 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(36 * time.Second)
+	f.slowWorker(1300 * time.Millisecond)
+	f.noteComputing(time.Second)
+	f.call("p1")
+	for at := 37 * time.Second; at < 2*time.Minute && len(f.revised()) == 0; at += time.Second {
+		f.noteComputing(time.Second)
+		f.runUntil(at)
+	}
+	if after := f.clock.Sub(benchStart) - 36*time.Second; after > 45*time.Second {
+		t.Errorf("the first revision comes %v after the return", after)
+	}
+	for _, r := range f.published {
+		if delay := r.PublishedAt.Sub(r.EndsAt); r.Revision == 1 && delay > 5*time.Second {
+			t.Errorf("epoch %d is ranked after %v", r.Epoch-f.epoch(0), delay)
+		}
+	}
+}

@@ -199,7 +199,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers, c.queuedWords())
 		c.grantWay()
-		c.nextEpoch()
+		c.nextEpoch(c.now.Sub(c.settings.End(j.epoch)))
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)
 	c.storeVotes(j, !p.Ranking.Complete)
