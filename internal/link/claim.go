@@ -177,23 +177,6 @@ func (e *hubEnd) takeWindow(c *Conn, msg []byte) error {
 	return nil
 }
 
-// keptForHandshakes is what a Conn leaves unspent while claims are refused. The leader then soon stops acknowledging,
-// and a cloudlet would probe until neither end could afford another handshake.
-func (c *Conn) keptForHandshakes(now time.Time) int {
-	switch e := c.end.(type) {
-	case *hubEnd:
-		if isNew := now.Sub(e.began) < provePatience; isNew {
-			return c.account.KeptForHandshakes() / 2
-		}
-		return c.account.KeptForHandshakes()
-	case *cloudletEnd:
-		if isAnswer := c.lastHeard.After(c.lastSent); !isAnswer && c.proven && e.dialer.downlink.lent.on() && !e.dialer.self.aside {
-			return budget.HandshakeRoom
-		}
-	}
-	return 0
-}
-
 // mustHearFirst reports whether this is a hub's end that sends no more until it hears the cloudlet.
 func (c *Conn) mustHearFirst(now time.Time) bool {
 	e, atHub := c.end.(*hubEnd)

@@ -47,7 +47,7 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 		if next = c.tick(now); c.Err() != nil {
 			return next
 		}
-		if wait, capped := c.account.Wait(budget.Control, lane.MaxBare+c.overhead()+c.keptForHandshakes(now)); wait > 0 {
+		if wait, capped := c.account.Wait(budget.Control, lane.MaxBare+c.overhead()); wait > 0 {
 			if capped {
 				c.setHeld(now, true)
 			}

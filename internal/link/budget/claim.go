@@ -80,25 +80,7 @@ func (a *Account) claimRoom(class Class) int64 {
 	if class == Control {
 		return room
 	}
-	return room - a.claim.grace/4 - a.keptForHandshakes()*2/3
-}
-
-// HandshakeRoom is what either end keeps while claims are refused: enough to link a restarted cloudlet, and then to find a clone of it.
-const HandshakeRoom = 480
-
-// keptForHandshakes is at most two fifths of a grace that no claim can renew.
-func (a *Account) keptForHandshakes() int64 {
-	if !a.claim.refused || a.claim.holds() {
-		return 0
-	}
-	return min(HandshakeRoom, a.claim.grace*2/5)
-}
-
-// KeptForHandshakes returns the part of the Control room that a link must leave for the next one.
-func (a *Account) KeptForHandshakes() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return int(a.keptForHandshakes())
+	return room - a.claim.grace/4
 }
 
 func (a *Account) countGrace(n int64) {
