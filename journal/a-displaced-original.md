@@ -46,3 +46,5 @@ The wrong conclusion was that nothing could be done within the budget, and a cha
 | A crash forfeited all but the reserve | It forfeits at most half of what is left. |
 
 The three were tried only together. The third broke `TestNoWindowExceedsTheLimitThroughTakeovers`, with 13,000 bytes of 12,000: a record with a smaller lease could take effect while the larger was still being spent. A lease that shrinks now holds at once.
+
+A second design was built beside that one (ca7ff69b, reverted): while claims are refused, each end keeps 480 bytes for handshakes. Seed 60 then passed too, and the restarted cloudlet linked in 1.2 s, where it had taken two minutes. But the link's own test of the bug still failed, and a refused leader lost a third of its bytes for the ranking.

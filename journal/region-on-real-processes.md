@@ -84,3 +84,33 @@ The wrong guess was that a tenth of the fleet, on lines of full size, says much 
 | All healthy covered, s | 2.97 | 2.14 | 2.15 | 4.00 | 1.85 | 2.45 | 2.50 | 8.59 |
 
 The first epoch's first ranking came at 2.11 s, and lacked one healthy cloudlet. A cloudlet took 5.6 KB an epoch, the hubs sent each other 8.4 MB, and a hub's disk grew by 9.3 MB.
+
+Commits f1b54120 ("start") and 511f2563 ("new") then ran alternately on real processes, by the first method above, with the seed 882101.
+
+| | start 1 | start 2 | start 3 | new 1 | new 2 | new 3 |
+|---|---|---|---|---|---|---|
+| Epoch 1, all healthy covered, s | 33.36 | 3.31 | 2.93 | 3.04 | 3.10 | 4.73 |
+| Epoch 1, first ranking (healthy lacking) | 16.10 (9) | 3.31 (0) | 2.93 (0) | 3.04 (0) | 3.10 (0) | 4.73 (0) |
+| Epoch 2 (no fault), covered | 12.53 | 3.03 | never | 2.34 | 2.31 | 2.45 |
+| Epoch 2, first ranking | 11.04 (4) | 3.03 (0) | 12.23 (79) | 2.34 (0) | 2.31 (0) | 2.45 (0) |
+| Epoch 3 (site lost), covered | 11.75 | never | never | 5.48 | 5.59 | 5.30 |
+| Epoch 3, first ranking | 10.03 (5) | 12.83 (8) | 18.05 (2) | 5.48 (0) | 5.59 (0) | 5.30 (0) |
+| brisk_delay median; worst | 12.5; 33.4 | 3.3; 40 | 40; 100 | 3.04; 5.48 | 3.10; 5.59 | 4.73; 5.30 |
+| district_delay median; worst | 12.9; 33.6 | 3.9; 40 | 40; 100 | 3.51; 6.13 | 3.55; 6.10 | 5.31; 5.90 |
+| Bytes per cloudlet and epoch, both | 17795 | 10898 | 19584 | 3966 | 4012 | 4024 |
+| of which up | 14629 | 6094 | 15846 | 2802 | 2838 | 2837 |
+| Overflow of the hubs' lines, MB | 1.92 | 2.07 | 1.21 | 0 | 0 | 0 |
+| Leader's CPU an epoch, median; worst, s | 38.4; 39.2 | 22.1; 25.2 | 33.4; 41.0 | 21.2; 21.5 | 19.5; 20.6 | 21.4; 23.6 |
+| Hub's peak memory, MB | 1052 | 1023 | 859 | 1034 | 1045 | 1024 |
+| Hub's disk; growth an epoch, MB | 22.1; 5.76 | 23.1; 6.05 | 22.8; 5.99 | 24.5; 6.53 | 24.9; 6.67 | 23.5; 6.19 |
+| Cloudlet's memory, median; worst, MB | 23.8; 38.7 | 24.0; 47.9 | 24.0; 41.7 | 24.4; 27.4 | 24.4; 27.4 | 24.4; 27.3 |
+| Between hubs an epoch, median; worst, MB | 11.8; 15.0 | 7.2; 7.4 | 9.9; 14.6 | 5.2; 5.7 | 5.3; 5.7 | 4.5; 5.0 |
+| Rankings checked; recounted with districts | 10; 3010 | 6; 1806 | 4; 1204 | 4; 1204 | 4; 1204 | 3; 903 |
+| Violations | 0 | 1 | 2 | 0 | 0 | 0 |
+
+The start's violations are all epochs that never covered every healthy cloudlet. Epochs of 60 s hide keep-alives, so the 4.0 KB does not show that the goal is met.
+
+## A difference that was the simulator's
+
+With 1,000 cloudlets and a failover, `crest-bench simulate` found a district's `unresolved` to differ from the centralized one. The first guess was the parts of the catalog, but it also showed with whole catalogs, and at f1b54120.
+The simulation's ledger passes the state through JSON at a failover, which drops the register of retired events. The real ledger puts it back. That shows only with over 500 faded events. With the register kept, two runs were equal in all 12 epochs. That fix to `rounds/memledger` is not merged yet.
