@@ -110,6 +110,24 @@ Commits f1b54120 ("start") and 511f2563 ("new") then ran alternately on real pro
 
 The start's violations are all epochs that never covered every healthy cloudlet. Epochs of 60 s hide keep-alives, so the 4.0 KB does not show that the goal is met.
 
+The daily case ran the same way at f1b54120 and bae676ac, with the seed 882102, three hubs and epochs of 20 s. No run had a violation. Cores and disk were saturated for both builds.
+
+| | start 1 | start 2 | start 3 | new 1 | new 2 | new 3 |
+|---|---|---|---|---|---|---|
+| Warm-up epoch, s | 2.57 | 2.13 | 1.50 | 2.40 | 2.36 | 2.86 |
+| Steady, s | 1.54 | 1.27 | 1.19 | 1.54 | 1.34 | 1.91 |
+| answers, rank, commit, read, ms | 566, 136, 807, 34 | 592, 131, 524, 21 | 539, 130, 476, 44 | 834, 95, 594, 17 | 615, 141, 555, 28 | 1170, 172, 505, 61 |
+| Leader killed, s | 5.56 | 5.49 | 5.38 | 2.27 | 2.11 | 2.32 |
+| Bytes per cloudlet and epoch, both | 15889 | 16054 | 15949 | 13275 | 11322 | 14288 |
+| of which up | 12784 | 12856 | 12871 | 7353 | 7239 | 7785 |
+| so down | 3105 | 3198 | 3078 | 5922 | 4083 | 6503 |
+| Leader's CPU an epoch, lesser; greater, s | 13.6; 15.9 | 13.2; 15.6 | 13.4; 15.2 | 8.3; 11.6 | 8.2; 10.5 | 8.7; 11.4 |
+| Hub's peak memory, MB | 788 | 758 | 784 | 721 | 703 | 719 |
+| Hub's disk; growth an epoch, MB | 28.9; 7.15 | 28.9; 10.5 | 29.7; 10.9 | 27.6; 10.1 | 28.2; 10.2 | 29.3; 8.3 |
+| Cloudlet's memory, median; worst, MB | 40.7; 95.1 | 39.9; 85.6 | 39.4; 87.3 | 48.5; 91.4 | 48.4; 87.5 | 49.3; 93.4 |
+
+A cloudlet's memory, the bytes down and the steady delay got worse. That is not traced.
+
 ## A difference that was the simulator's
 
 With 1,000 cloudlets and a failover, `crest-bench simulate` found a district's `unresolved` to differ from the centralized one. The first guess was the parts of the catalog, but it also showed with whole catalogs, and at f1b54120.
