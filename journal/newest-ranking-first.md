@@ -71,3 +71,9 @@ Ten cloudlets of 1,000 that return 3 s apart brought ten revisions, and now brin
 A fleet that has just gone silent is waited for until 4 s after the cut. With hubs 600 ms apart the commit took 1.2 s more, and the ranking missed its 5 s. The time of the last commit is now taken off that wait, down to 2.5 s, and twice if Learn is still owed, which seed 1411 showed to be needed.
 
 A new leader's wait for absent cloudlets had a deadline only if it began within 3 s of the cut. Far hubs are elected just after that, and seeds 8 and 1211 then ranked after 13.7 and 10.4 s. It now ends 7 s after the cut, unless calls are still streaming in.
+
+## A dear backlog at a prompt hub
+
+The demo's test once got its revision 70 s after the cloudlet had returned. No hub's log was kept, so this cause is inferred. Where steps are dear and epochs last 10 s, a revision does not fit before the learning cut, and waited six epochs. It now waits two, while the last ranking took under 2 s.
+
+With the demo's hub stopped for 0.5 s in every 1.6, neither of two runs got a revision before the change. After it, they got one after three and five more rankings. Stopped for 0.5 s in every 0.8, no build revises in time, so that test can still fail on a hub that is so starved.
