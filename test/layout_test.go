@@ -38,6 +38,9 @@ func TestImportsRunOneWay(t *testing.T) {
 	}
 	for line := range strings.Lines(string(out)) {
 		paths := strings.Fields(line)
+		if slices.Equal(paths, []string{"crest/internal"}) { // the map of the packages, which imports nothing
+			continue
+		}
 		if place(paths[0]) < 0 {
 			t.Errorf("%s has no place in the order", paths[0])
 		}

@@ -28,7 +28,7 @@ With --cluster, links and shared lines are emulated, and the machine runs the hu
 one --part of the cloudlets. Without it, the kernel shapes the link of one node, which
 COMMAND runs. That needs root, and a hub's token in $CREST_TOKEN.
 
-Give every machine the same --start and flags of the run. docs/scale.md has the whole method.`,
+Give every machine the same --start and flags of the run. docs/benchmark.md has the whole method.`,
 		Example: `  crest-bench host peak --cluster marisol --crest bin/crest --part 3 --parts 12 --dir out \
     --start 1799160000 --epoch 5m --epochs 5 --hubs 3 --district-k 10 --photo-share 0
   crest-bench host daily --node p017 --url http://127.0.0.1:8200 --device eth0 --dir out \
@@ -53,6 +53,7 @@ Give every machine the same --start and flags of the run. docs/scale.md has the 
 	flags.StringVar(&o.Crest, "crest", "", "with --cluster, the crest binary to run")
 	flags.IntVar(&o.Parts, "parts", 0, "with --cluster, how many machines share the cloudlets")
 	flags.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
+	flags.Float64Var(&o.CallShare, "calls", 0, "make this share of the reports life-safety calls, and time them to the board")
 	addRunFlags(cmd, &o.Options)
 	cmd.MarkFlagsRequiredTogether("cluster", "crest")
 	cmd.MarkFlagsOneRequired("node", "parts")

@@ -17,7 +17,7 @@ func init() {
 		Use:   "run WORKLOAD_DIR (--crest PATH | --virtual)",
 		Short: "Time a crest binary on a workload, and check every ranking",
 		Long: `Run a workload on real processes behind emulated links, check every ranking, and
-print name=value lines. Any violation gives a non-zero exit. docs/benchmark.md
+print name=value lines. Any violation gives a non-zero exit. "go doc ./internal/lab/bench"
 defines each check and figure.
 
 Links are encrypted, so the bytes without photos come from a run with --photo-share 0.`,
@@ -42,11 +42,7 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 	flags.BoolVar(&o.Ask, "ask", false, "in each timed epoch, time and check three events' reports and two rankings on demand")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if it passes")
 	flags.BoolVar(&virtual, "virtual", false, "run the source in the current folder in the simulator, where time is virtual and computing takes none")
-	flags.DurationVar(&o.HubRoundTrip, "hub-rtt", 0, "put the hubs at sites with this round trip between them, and their traffic with each other on their lines")
 	flags.Float64Var(&o.HubCores, "hub-cores", 0, "the CPU that each hub may use, such as 4 or 0.3 (default: all)")
-	flags.Float64Var(&o.Dark, "dark", 0, "cut off this share of the cloudlets at once, by whole districts")
-	flags.Float64Var(&o.DarkAt, "dark-at", 1.5, "how many epochs after the start they go dark")
-	flags.Float64Var(&o.DarkFor, "dark-for", 2, "after how many epochs they all return")
 	root.AddCommand(cmd)
 }
 
@@ -64,6 +60,10 @@ func addRunFlags(cmd *cobra.Command, o *bench.Options) {
 	flags.StringVar(&o.FailLeader, "fail-leader", "", "take the leading hub out at the end of each timed epoch, for half an epoch: kill, pause, vanish or replace; or once and for good: lose")
 	flags.IntVar(&o.FailEvery, "fail-every", 1, "fail the leader in only one timed epoch of this many")
 	flags.DurationVar(&o.FailAt, "fail-at", 0, "how long after the epoch's end the leader fails; may be negative")
+	flags.DurationVar(&o.HubRoundTrip, "hub-rtt", 0, "put the hubs at sites with this round trip between them, and their traffic with each other on their lines")
+	flags.Float64Var(&o.Dark, "dark", 0, "cut off this share of the cloudlets at once, by whole districts")
+	flags.Float64Var(&o.DarkAt, "dark-at", 1.5, "how many epochs after the start they go dark")
+	flags.Float64Var(&o.DarkFor, "dark-for", 2, "after how many epochs they all return")
 	flags.StringVar(&o.PhotoDir, "photos", "", "a folder of real photos to send (default: synthetic ones)")
 	flags.Float64Var(&o.PhotoShare, "photo-share", 0.02, "the share of reports with a photo_count that carry their photos")
 	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of packet loss and of the choice of photos")

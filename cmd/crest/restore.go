@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"crest/internal/hub/backup"
 	"crest/internal/hub/recovery"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
@@ -33,15 +34,22 @@ backup: start it, and it catches up with the others.`,
 			if empty == (len(args) == 1) {
 				return errors.New("give the file that `crest backup` wrote, or --empty if there is none")
 			}
-			var backup *os.File
-			if !empty {
-				var err error
-				if backup, err = os.Open(args[0]); err != nil {
-					return err
-				}
-				defer backup.Close()
+			if empty {
+				return restore(cmd.OutOrStdout(), nil, dir, settings)
 			}
-			return restore(cmd.OutOrStdout(), backup, dir, settings)
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			archive, err := backup.OpenFile(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			if os.Geteuid() == 0 { // It goes on as the hub's user, who may not read a private folder.
+				defer archive.Hold()()
+			}
+			return restore(cmd.OutOrStdout(), archive, dir, settings)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "folder of a cluster on this machine, all of whose hubs are restored")
@@ -52,7 +60,7 @@ backup: start it, and it catches up with the others.`,
 	root.AddCommand(cmd)
 }
 
-func restore(out io.Writer, backup *os.File, dir, settings string) error {
+func restore(out io.Writer, archive *backup.Archive, dir, settings string) error {
 	paths, err := hubFiles(dir, settings)
 	if err != nil {
 		return err
@@ -76,7 +84,7 @@ func restore(out io.Writer, backup *os.File, dir, settings string) error {
 			return err
 		}
 	}
-	setAside, err := recovery.Restore(hubs, backup, time.Now())
+	setAside, err := recovery.Restore(hubs, archive, time.Now())
 	for i, path := range setAside {
 		if path == "" {
 			fmt.Fprintf(out, "Restored %s into %s, which was empty. This takes effect only if the hub is started with %s.\n", hubs[i].ID, hubs[i].Dir, paths[i])

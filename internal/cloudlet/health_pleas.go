@@ -16,10 +16,12 @@ const maxPleaders = 1 << 16
 // maxPossibleCallers is few enough reports to leave most of the last of a disk to sure pleas.
 const maxPossibleCallers = 16
 
-// pleaSorter picks the reports that may use the last of a full disk. One goroutine uses it.
+// pleaSorter picks the reports that may use the last of a full disk, or that outlast an operation. One goroutine uses it.
 type pleaSorter struct {
 	rules  func() *rules.Rules
 	reader *tally.Reader
+	// inDoubt has it pick possible pleas too.
+	inDoubt bool
 	// pleaders have had a plea picked, so their next word may be its address.
 	pleaders map[string]bool
 	// hasCalled, unless nil, knows the callers of other cloudlets.
@@ -62,7 +64,7 @@ func (s *pleaSorter) read(r *report.Report) (danger, address bool) {
 		}
 		read := s.reader.Read(nil, r)
 		wantsOnlyAnAnswer := r.Contact != "" && read.Kind == 0
-		danger = r.Danger || read.Danger || wantsOnlyAnAnswer || read.Unread || s.reader.Extractor.MayBeForeign(r.Text)
+		danger = r.Danger || read.Danger || s.inDoubt && read.PleaChance > 0 || wantsOnlyAnAnswer || read.Unread || s.reader.Extractor.MayBeForeign(r.Text)
 		address = slices.ContainsFunc(read.Phrases, func(p *feature.Phrase) bool { return p.Address })
 		return nil
 	})

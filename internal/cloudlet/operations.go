@@ -55,7 +55,7 @@ func (h *health) rulesForSenders() *rules.Rules { return h.marked(h.rules.Load()
 
 // followOperations answers a hub's order. If that begins an operation, the answer comes from the next run, on its own link.
 func (h *health) followOperations(ctx context.Context, order operation.Order) (operation.Reply, error) {
-	pleas := &pleaSorter{rules: h.rules.Load, hasCalled: h.hasCalled}
+	pleas := &pleaSorter{rules: h.rules.Load, hasCalled: h.hasCalled, inDoubt: true}
 	if err := h.log.Follow(ctx, order, pleas.isPlea); err != nil {
 		return operation.Reply{}, err
 	}

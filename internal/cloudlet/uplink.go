@@ -485,7 +485,8 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 		answer := u.responder.Answer(task, window, hash)
 		send(conn, answer, task.Urgent)
 		if copied := u.responder.Copy(task, answer, -u.until(task)); copied != nil {
-			conn.CopyToSuccessor(copied)
+			conn.RepeatIfLate()
+			conn.CopyToSuccessor(copied, task.Fetch != nil) // Most cloudlets that send votes have few.
 			u.responder.NoteSuccessor(conn.HasSuccessor())
 		}
 	})

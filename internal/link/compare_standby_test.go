@@ -44,7 +44,7 @@ func (d standbyDesign) cloudlet(ctx context.Context, s *site) {
 			case <-conn.Done():
 			case <-time.After(time.Until(time.Now().Truncate(daily).Add(daily))):
 				if _ = conn.SendUrgent(make([]byte, pushBytes)); d.copies {
-					conn.CopyToSuccessor(make([]byte, pushBytes))
+					conn.CopyToSuccessor(make([]byte, pushBytes), false)
 				}
 			}
 		}

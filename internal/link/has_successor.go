@@ -5,5 +5,5 @@ func (c *Conn) HasSuccessor() bool {
 	d := c.end.(*cloudletEnd).dialer
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.standbyWhere(func(s *standby) bool { return keyHint(s.hubKey) == d.successor }) != nil
+	return d.successorsTarget() != nil
 }

@@ -109,3 +109,18 @@ func (l *Listener) LastSign(id string) (at time.Time) {
 	}
 	return at
 }
+
+// StandsBy reports whether this hub, as a follower, has lately had datagrams from a cloudlet. Its signs of life at a cut then come here too.
+func (l *Listener) StandsBy(id string) bool {
+	m := l.fleet.named(id)
+	if m == nil {
+		return false
+	}
+	v := l.port.visitor(keyHint(m.key))
+	if v == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.heard.overTCP && time.Since(v.heard.last) <= m.standbyPatience()
+}

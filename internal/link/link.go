@@ -1,11 +1,3 @@
-// Package link connects cloudlets to hubs over slow, lossy, metered links.
-//
-// A cloudlet dials out, and one Noise handshake proves both ends' enrolled keys.
-// The Conn then carries three kinds of traffic, each on a lane of its own (package
-// lane): the ranking's messages, then dispatches, then streams of photos. The last
-// two are paced to leave the link's queue empty. Every datagram passes through
-// line.send, which charges it to a budget (package budget) and to the lines that the
-// link shares with others (package share).
 package link
 
 import (

@@ -53,13 +53,21 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 			}
 			return now.Add(wait)
 		}
-		if c.mustHearFirst(now) || !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
+		if c.mustHearFirst(now) || !c.proven && !c.mayGreet(now) {
 			return next
 		}
 		if retry, sent := c.sendOne(now); !sent {
 			return lane.Earlier(next, retry)
 		}
 	}
+}
+
+// mayGreet has a new leader's first calls all go through the queue, since it makes the whole fleet's at one moment.
+func (c *Conn) mayGreet(now time.Time) bool {
+	if e, atHub := c.end.(*hubEnd); atHub && e.waitsForKnock() && e.calledAt.IsZero() {
+		return c.flow.HasTurn(now, c.greetingRank(now))
+	}
+	return c.flow.MaySend(now, c.greetingRank(now))
 }
 
 // greetingRank is for a Conn that has yet to hear its peer. A new leader greets the whole fleet

@@ -36,15 +36,16 @@ const (
 	partSize             = lane.MaxSegment
 )
 
-// The first copies leave after the answer and its spare pieces. Two more leave if the leader's acknowledgement times out, which is mostly
-// before an election can end. Hundreds of links that lose 2% need three or four copies for none to be missing.
+// A new leader ranks without a cloudlet that it has not heard since the cut, and thousands of links that lose 2% need four signs for none
+// to go unheard. They leave after the answer and its spare pieces. The first earlyCopies are copies, if they may be, and the rest are knocks.
 // Each waits up to copySpread more, since a fleet's copies would overflow the successor's line if they came at once.
-var earlyCopies = []time.Duration{200 * time.Millisecond, 450 * time.Millisecond}
+var signsOfLife = []time.Duration{200 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 750 * time.Millisecond}
 
-const copySpread = 250 * time.Millisecond
+const earlyCopies, copySpread = 2, 250 * time.Millisecond
 
-// A cloudlet looks for that timeout every lateGap, for lateFor.
-const lateGap, lateFor = 40 * time.Millisecond, 4 * time.Second
+// Two more copies leave if the leader's acknowledgement times out, or has not come after lateFor, when they can still cross
+// a slow link before a far hub is elected. A cloudlet looks for that every lateGap.
+const lateGap, lateFor = 40 * time.Millisecond, 1500 * time.Millisecond
 
 // A large fleet that moves to a new leader repeats its answers there. With spare pieces, those would overflow that hub's line, and hold up
 // the few that it needs. So a cloudlet that has just sent that hub a copy sends none for plainFor.
@@ -133,51 +134,82 @@ func (d *Dialer) takeCall(g datagram, from route) bool {
 }
 
 // CopyToSuccessor has a cloudlet send a copy of a message, which has just gone to the leader, to the hub that is most likely to lead next.
-// That keeps only the last one, for Conn.HandleCopies. It may be lost, and is left out if it is long or the budget is short.
-func (c *Conn) CopyToSuccessor(msg []byte) {
+// That keeps only the last one, for Conn.HandleCopies. It may be lost. If it is long or the budget is short, that hub only hears that the cloudlet is alive.
+// isRare says that few of the fleet's copies are as long, so that it need not wait for a timeout.
+func (c *Conn) CopyToSuccessor(msg []byte, isRare bool) {
 	d := c.end.(*cloudletEnd).dialer
-	if c.Err() != nil || len(msg) > mostParts*partSize {
+	if c.Err() != nil {
 		return
 	}
 	serial := d.copies.Add(1)
-	send := func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		t := d.standbyWhere(func(s *standby) bool { return keyHint(s.hubKey) == d.successor })
-		hasRoom := d.account.Left()-int64(len(msg)) > d.uplink.BudgetBytes/4 && !d.account.DayLow()
-		if t == nil || !hasRoom || d.copies.Load() != serial {
-			return
-		}
-		t.standby.copiedAt = time.Now()
-		for _, part := range t.standby.sealCopy(serial, msg) {
-			d.sendTo(budget.Ranking, part, t)
-		}
+	after := func(wait time.Duration, send func()) {
+		time.AfterFunc(wait, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if d.copies.Load() == serial {
+				send()
+			}
+		})
 	}
-	isSlow := c.RoundTrip()+c.flow.Crowd(time.Now()).AckWait() > slowAnswer
-	for _, wait := range earlyCopies {
-		if len(msg) <= smallCopy || isSlow {
-			time.AfterFunc(wait+rand.N(copySpread), send)
-		}
+	isEarly := isRare || len(msg) <= smallCopy || c.RoundTrip()+c.flow.Crowd(time.Now()).AckWait() > slowAnswer
+	for i, wait := range signsOfLife {
+		after(wait+rand.N(copySpread), func() {
+			if !isEarly || i >= earlyCopies || !d.sendCopy(serial, msg) {
+				d.signToSuccessor(i == 0)
+			}
+		})
 	}
 	go func() {
 		if c.timesOut() {
-			time.AfterFunc(rand.N(copySpread/2), send)
-			time.AfterFunc(copySpread/2+rand.N(copySpread), send)
+			after(rand.N(copySpread/2), func() { d.sendCopy(serial, msg) })
+			after(copySpread/2+rand.N(copySpread), func() { d.sendCopy(serial, msg) })
 		}
 	}()
 }
 
-// timesOut waits until the ranking lane's messages are acknowledged, and reports whether a timeout comes first.
+// successorsTarget returns nil unless there is a standby session with the successor. It needs the lock.
+func (d *Dialer) successorsTarget() *target {
+	return d.standbyWhere(func(s *standby) bool { return keyHint(s.hubKey) == d.successor })
+}
+
+// sendCopy reports whether it could. It needs the lock.
+func (d *Dialer) sendCopy(serial uint64, msg []byte) bool {
+	t := d.successorsTarget()
+	hasRoom := d.account.Left()-int64(len(msg)) > d.uplink.BudgetBytes/4 && !d.account.DayLow()
+	if t == nil || !hasRoom || len(msg) > mostParts*partSize {
+		return false
+	}
+	t.standby.copiedAt = time.Now()
+	for _, part := range t.standby.sealCopy(serial, msg) {
+		d.sendTo(budget.Ranking, part, t)
+	}
+	return true
+}
+
+// signToSuccessor knocks. Without a session it may have the next visit come at once. It needs the lock.
+func (d *Dialer) signToSuccessor(mayVisit bool) {
+	if t := d.successorsTarget(); d.successor != (keyHint{}) && (t == nil || !d.knock(t)) && mayVisit {
+		d.search.visitAt = time.Time{}
+		signal(d.wake)
+	}
+}
+
+// timesOut waits until the ranking lane's messages are acknowledged, and reports whether a timeout or lateFor comes first.
 func (c *Conn) timesOut() (timedOut bool) {
 	pending := true
-	for began, wait := time.Now(), c.RoundTrip(); pending && !timedOut && time.Since(began) < lateFor && sleep.For(c.ctx, wait); wait = lateGap {
+	for began, wait := time.Now(), min(c.RoundTrip(), lateFor); pending && !timedOut && sleep.For(c.ctx, wait); wait = lateGap {
 		c.locked(func() { pending, timedOut = c.lanes[rankingLane].Pending() > 0, c.lanes[rankingLane].Retrying() })
+		timedOut = timedOut || time.Since(began) >= lateFor
 	}
 	return pending && timedOut
 }
 
+// takeSuccessor gives a new one a sign at once. If it has just started, it would otherwise not know of the cloudlet until the next cut is near.
 func (d *Dialer) takeSuccessor(hint keyHint) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.successor = hint
+	was := d.successor
+	if d.successor = hint; hint != was && was != (keyHint{}) {
+		d.signToSuccessor(true)
+	}
 }

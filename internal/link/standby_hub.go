@@ -76,6 +76,7 @@ func (p *Port) hearStandby(d datagram, from route) {
 		v.handshakes.remove(h)
 		v.handshakes, v.noticeAt = append(v.handshakes, h), nil
 		v.heard.note(kindVisit, time.Now())
+		v.heard.overTCP = false
 	}
 }
 

@@ -35,7 +35,7 @@ func (r *rig) depose(c *council) {
 // push sends a message as a cloudlet does its answer at the cut.
 func (s *site) push(msg []byte) {
 	_ = s.dialer.conn().SendUrgent(msg)
-	s.dialer.conn().CopyToSuccessor(msg)
+	s.dialer.conn().CopyToSuccessor(msg, false)
 }
 
 // copiesWithin returns those that the leader is given in a time, by cloudlet.
@@ -215,14 +215,87 @@ func TestANewLeaderKnowsWhichCloudletsHaveBeenSilentSinceTheCut(t *testing.T) {
 
 func TestALongCopyFromASlowLinkComesBeforeAFarHubIsElected(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
-		s, c := r.add(22, 0, shape{kbps: 22, delay: 900 * time.Millisecond}), &council{standsBy: true}
-		s.restart(hubPort, hubPort+1, hubPort+2)
-		go s.stayLinked(t.Context())
-		r.elect(c, 0)
-		r.sleepToCut(2)
+		s, c := r.standingByAlone(shape{kbps: 22, delay: 900 * time.Millisecond})
 		r.depose(c)
 		s.push(junk(1, 2*smallCopy))
 		time.Sleep(2900 * time.Millisecond)
+		if r.elect(c, 1); len(r.copiesWithin(time.Millisecond)) == 0 {
+			t.Error("it has none")
+		}
+	})
+}
+
+// standingByAlone returns one cloudlet that has had standby sessions for an epoch, at a cut.
+func (r *rig) standingByAlone(way shape) (*site, *council) {
+	s, c := r.add(way.kbps, 0, way), &council{standsBy: true}
+	s.restart(hubPort, hubPort+1, hubPort+2)
+	go s.stayLinked(r.t.Context())
+	r.elect(c, 0)
+	r.sleepToCut(2)
+	return s, c
+}
+
+// loseBetween has the link lose all packets between two times from now, and returns at the second.
+func (s *site) loseBetween(from, to time.Duration, way shape) {
+	time.Sleep(from)
+	s.set(shape{cut: true})
+	time.Sleep(to - from)
+	s.set(way)
+}
+
+// The leader lives to acknowledge the answer, so no timeout draws a copy or a knock.
+func TestTheSuccessorHearsALiveCloudletThoughItsCopiesAreLostOrTooLong(t *testing.T) {
+	for _, size := range []int{100, 2 * smallCopy, 2 * mostParts * partSize} {
+		simulateAs(t, fmt.Sprint(size, " bytes"), daily, func(t *testing.T, r *rig) {
+			way := shape{kbps: 10_000, delay: time.Millisecond}
+			s, c := r.standingByAlone(way)
+			cut := time.Now()
+			s.push(junk(1, size))
+			s.loseBetween(150*time.Millisecond, 720*time.Millisecond, way)
+			r.depose(c)
+			time.Sleep(time.Second)
+			if r.elect(c, 1); !r.hub.LastSign(s.ID).After(cut) || !r.hub.StandsBy(s.ID) {
+				t.Errorf("it was last heard %v after the cut; it stands by: %t", r.hub.LastSign(s.ID).Sub(cut), r.hub.StandsBy(s.ID))
+			}
+		})
+	}
+}
+
+func TestASlowLinksLateCopiesComeBeforeAFarHubIsElected(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		way := shape{kbps: 22, delay: 900 * time.Millisecond}
+		s, c := r.standingByAlone(way)
+		r.depose(c)
+		s.push(junk(1, 100))
+		s.loseBetween(0, 1200*time.Millisecond, way)
+		time.Sleep(1700 * time.Millisecond)
+		if r.elect(c, 1); len(r.copiesWithin(time.Millisecond)) == 0 {
+			t.Error("it has none")
+		}
+	})
+}
+
+func TestAHubThatHasJustStartedHearsTheFleetOnceItIsTheSuccessor(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := r.standingBy(1, 0, 0)
+		c.ports[2].Close()
+		c.ports[2] = must(openPort("", r.network.open(hubPort+2, nil), r.hubKeyFile(2), r.fleet))
+		c.forward(t, 2, 0)
+		time.Sleep(time.Minute)
+		must(0, r.hub.NameSuccessor(r.hubKeys[2]))
+		if time.Sleep(5 * time.Second); len(c.ports[2].Hearings()) != 1 {
+			t.Error("it has heard nobody")
+		}
+	})
+}
+
+func TestARareLongCopyWaitsForNoTimeout(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s, c := r.standingByAlone(satellite(256, 0))
+		must(0, s.dialer.conn().SendUrgent(junk(1, 2*smallCopy)))
+		s.dialer.conn().CopyToSuccessor(junk(1, 2*smallCopy), true)
+		time.Sleep(time.Second)
+		r.depose(c)
 		if r.elect(c, 1); len(r.copiesWithin(time.Millisecond)) == 0 {
 			t.Error("it has none")
 		}

@@ -1,5 +1,3 @@
-// Package photo turns the photos that phones send into small upright previews,
-// and defines the messages that carry previews from cloudlets to the hub.
 package photo
 
 import (

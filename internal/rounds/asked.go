@@ -37,12 +37,13 @@ const refills = 5 * time.Second
 type demand struct {
 	query ranking.Query
 	reply func(*ranking.Ranking, error)
+	// since is when it joined the queue. Its wait for budgets counts from then, or those that take turns would add theirs up.
+	since time.Time
 
 	// of is the ranking that was the latest when the job began, and snapshot and rules are its own.
 	of       *ranking.Ranking
 	snapshot *step.Snapshot
 	rules    *rules.Rules
-	began    time.Time
 	// readBy has the vocabulary by which that ranking read each producer.
 	readBy map[string]*vocabulary
 	// track is zero until it runs. unfetched is how many of its producers it has to ask.
@@ -76,7 +77,7 @@ func (c *Coordinator) advanceAsked() {
 	}
 	for i := 0; i < len(c.asked); i++ {
 		j := c.asked[i]
-		if !c.giveTrack(j.demand) {
+		if j.demand.since = cmp.Or(j.demand.since, c.now); !c.giveTrack(j.demand) {
 			continue
 		}
 		answer, err := c.answer(j)
@@ -133,7 +134,7 @@ func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
 		})
 		clear(d.starved)
 	}
-	waits := c.settings.Epoch() <= refills && c.now.Sub(d.began) < refills
+	waits := c.settings.Epoch() <= refills && c.now.Sub(d.since) < refills
 	done, err := c.drive(j, peers, func([]*peer) bool { return len(d.starved) == 0 || !waits })
 	if done && j.attempt.err != nil {
 		c.config.Failed(j.epoch, unanswered, j.attempt.err)
@@ -201,7 +202,7 @@ func (c *Coordinator) begin(j *job) error {
 	if _, err := step.CheckQuery(j.demand.query, j.demand.rules); err != nil {
 		return err
 	}
-	j.epoch, j.demand.of, j.demand.snapshot, j.demand.began = latest.Epoch, latest, around.From, c.now
+	j.epoch, j.demand.of, j.demand.snapshot = latest.Epoch, latest, around.From
 	c.follow(j, latest)
 	return nil
 }

@@ -97,3 +97,27 @@ func TestARequestKeepsOutAFalseEventThatIsReportedAgain(t *testing.T) {
 		t.Errorf("it gives %+v", got)
 	}
 }
+
+func TestRequestsThatTakeTurnsWaitTogetherForABudget(t *testing.T) {
+	f := newIdleFleet(t, 2, epochsOf(refills))
+	f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+	f.tell("p1", "Fire at Tern Bakery", 29.1, 1000) // so many that a request needs the link
+	f.runUntil(12 * time.Second)
+	f.config.Link = func(id string) LinkState { return map[string]LinkState{"p1": {Received: 59_000}}[id] }
+	const asked = 6
+	answered := 0
+	for k := range asked {
+		f.Ask(ranking.Query{Kind: "fire", K: 1 + k}, func(r *ranking.Ranking, err error) {
+			if f.must(err); len(r.Missing) != 1 || r.Missing[0].Reason != ranking.Budget {
+				t.Errorf("an answer lacks %v", r.Missing)
+			}
+			answered++
+		})
+	}
+	if f.runUntil(11*time.Second + refills); answered > 0 {
+		t.Errorf("%d did not wait for the budget", answered)
+	}
+	if f.runUntil(12*time.Second + 2*refills); answered < asked {
+		t.Errorf("only %d of %d are answered", answered, asked)
+	}
+}

@@ -83,7 +83,18 @@ func (c *Coordinator) TakeCopy(id string, data []byte, now time.Time) {
 	if contain.Run(func() error { return c.takeCopy(p, briefings, data, now) }) != nil {
 		p.link, p.copied = nil, nil
 		clear(p.epochs)
+		return
 	}
+	c.copies++
+}
+
+// owesCopy reports whether the last leader's briefings have a cloudlet answer at an epoch's end with a copy.
+func (c *Coordinator) owesCopy(p *peer, epoch int64) bool {
+	if c.briefingsOf(p) != nil {
+		return true
+	}
+	b, err := message.DecodeBrief(c.config.Briefings[p.ID][pushKey])
+	return err == nil && b.Hello.Resumed.Epoch == epoch
 }
 
 // takeCopy gives the peer a session like that at the last leader, until its own Hello comes.

@@ -65,6 +65,8 @@ type Config struct {
 	// Brief, if set, keeps a value for the next leader, and may be called on any core. Briefings are those of the last leader, by cloudlet and key.
 	Brief     func(id, key string, data []byte)
 	Briefings map[string]map[string][]byte
+	// StandsBy reports whether a cloudlet had a way to this hub while that followed, for its copies. It is needed only with Briefings.
+	StandsBy func(id string) bool
 	// Cores is how many the hub has.
 	Cores int
 	// Quiet, if set, has the last word on whether a cloudlet should send its votes, given what its bytes say.

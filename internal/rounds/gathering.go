@@ -24,6 +24,8 @@ type gathering struct {
 	// linked is the most cloudlets that have been linked, first at linkedAt.
 	linked   int
 	linkedAt time.Time
+	// copies counts the cloudlets whose copies have been taken.
+	copies int
 }
 
 func (g *gathering) gathers() bool { return !g.from.IsZero() }
@@ -88,13 +90,13 @@ func (c *Coordinator) gather(epoch int64) {
 	}
 }
 
-// fellSilentAtTheCut reports whether a hub that stood by as the successor has heard a cloudlet, but not since an epoch's end.
-// A live one sends it copies of its push.
+// fellSilentAtTheCut reports whether a cloudlet has not been heard since an epoch's end, although a live one would have been:
+// it was to answer with a copy, it had a way to this hub, and most of the fleet has taken this hub for the successor.
 func (c *Coordinator) fellSilentAtTheCut(p *peer, epoch int64) bool {
 	end := c.settings.End(epoch)
-	if c.config.Briefings[p.ID] == nil || c.startedAt.Before(end.Add(resentBy)) {
+	if latest := c.config.Ledger.Latest(); latest == nil || 2*c.copies <= len(latest.Producers) || !c.reached(end.Add(copyWithin)) {
 		return false
 	}
 	link := c.config.Link(p.ID)
-	return link.WasHeard && c.now.Add(-link.SilentFor).Before(end)
+	return c.now.Add(-link.SilentFor).Before(end) && c.config.StandsBy(p.ID) && c.owesCopy(p, epoch)
 }

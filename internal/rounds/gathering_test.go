@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"crest/internal/model/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
 )
 
 func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
@@ -69,5 +71,52 @@ func TestANewLeaderInABlackoutAnswersARequestWithinElevenSeconds(t *testing.T) {
 	f.Ask(ranking.Query{K: 3}, func(r *ranking.Ranking, err error) { f.must(err); answer = r })
 	if f.runUntil(73 * time.Second); answer == nil {
 		t.Error("it has no answer")
+	}
+}
+
+// Its sign came half a second after the cut, and the new leader's call takes 1.9 s there and back. The others' links have long paused by then.
+func TestANewLeaderWaitsForASlowLinkThatItHasHeardSinceTheCut(t *testing.T) {
+	f := newIdleFleet(t, 10, epochsOf(time.Minute))
+	f.runUntil(119 * time.Second)
+	f.config.Link = func(string) LinkState {
+		return LinkState{WasHeard: true, SilentFor: f.clock.Sub(benchStart.Add(120500 * time.Millisecond))}
+	}
+	f.succeed(123 * time.Second)
+	for _, p := range f.peers[1:] {
+		f.call(p.ID)
+	}
+	f.runUntil(124900 * time.Millisecond)
+	f.call("p0")
+	if f.runUntil(130 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{10, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+	}
+}
+
+func TestSilenceSinceTheCutCountsOnlyAgainstACloudletThatWouldHaveSpoken(t *testing.T) {
+	type failover struct {
+		after        time.Duration
+		copies       int
+		standsBy     bool
+		briefedAbout int64
+	}
+	for name, change := range map[string]func(*failover){
+		"":                                     func(*failover) {},
+		"a slow link's signs are on their way": func(o *failover) { o.after = 1500 * time.Millisecond },
+		"the fleet sent its copies elsewhere":  func(o *failover) { o.copies = 2 },
+		"its link is by TCP":                   func(o *failover) { o.standsBy = false },
+		"its push is under a part":             func(o *failover) { o.briefedAbout = 0 },
+	} {
+		o, f := failover{3 * time.Second, 9, true, 1}, newIdleFleet(t, 10, epochsOf(time.Minute))
+		change(&o)
+		f.runUntil(119 * time.Second)
+		push := &message.Question{ID: 1, Epoch: f.epoch(o.briefedAbout), WantEarlier: true, Sums: &bounds.Request{}}
+		f.config.Briefings = map[string]map[string][]byte{"p0": {pushKey: message.Brief{Hello: message.Hello{Log: 1, Resumed: push}}.Encode()}}
+		f.config.StandsBy = func(string) bool { return o.standsBy }
+		f.hears()
+		f.succeed(120*time.Second + o.after)
+		f.copies = o.copies
+		if isSilent := f.fellSilentAtTheCut(f.byID["p0"], f.epoch(1)); isSilent != (name == "") {
+			t.Errorf("%q: it is taken for silent: %t", name, isSilent)
+		}
 	}
 }

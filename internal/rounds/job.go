@@ -97,9 +97,6 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 	r := c.rulesOf(j)
 	for {
 		if a := j.attempt; a == nil || a.in.Rules != r || !slices.Equal(a.peers, peers) || a.superseded() {
-			if a != nil && a.superseded() {
-				j.outrun++
-			}
 			if err := c.restart(j, r, peers); err != nil {
 				return false, err
 			}

@@ -21,10 +21,21 @@ type rightOfWay struct {
 
 func (j *job) isOutrun() bool { return j.outrun >= outrunOften && j.attempt != nil }
 
+// noteOutrun comes before a job's commit changes the state, which ends the other jobs' attempts. A job that rests would notice that only an epoch later.
+func (c *Coordinator) noteOutrun(by *job) {
+	for _, j := range c.queue {
+		if j != by && j.attempt != nil && j.attempt.in.State == c.state {
+			j.outrun++
+		}
+	}
+}
+
 // grantWay follows a regular ranking. Two grants are starvedEpochs apart, so that the regular job can catch up.
+// One that is behind already gives no way, or its next ranking would be seconds later still.
 func (c *Coordinator) grantWay() {
 	until := earlier(c.now.Add(publishBy), c.settings.End(c.state.Epoch+1).Add(wayPastEnd))
-	if until.Sub(c.now) >= patience && !c.keepsBacklogOut() && c.state.Epoch >= c.way.after+starvedEpochs && c.mostOutrun() != nil {
+	isPrompt := c.now.Sub(c.settings.End(c.state.Epoch)) < promptWithin
+	if isPrompt && until.Sub(c.now) >= patience && !c.keepsBacklogOut() && c.state.Epoch >= c.way.after+starvedEpochs && c.mostOutrun() != nil {
 		c.way = rightOfWay{until, c.state.Epoch}
 	}
 }

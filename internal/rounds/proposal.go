@@ -156,6 +156,7 @@ func (c *Coordinator) Stale() {
 // Committed tells the coordinator that the last proposal is in the ledger.
 func (c *Coordinator) Committed(p *Proposal) {
 	j := p.job
+	c.noteOutrun(j)
 	c.steps, c.state, c.committing = p.Step.Index, p.State, nil
 	c.again() // No step goes on while the ledger is written, so that counts as a stall.
 	if j.second {

@@ -45,6 +45,9 @@ func (c *catalogCost) follow(s *tally.Scheme) {
 	c.perEpoch, c.of = (3*c.perEpoch+changed)/4, s.Entries
 }
 
+// fleetLoad is how many votes are in the windows of the latest ranking's cloudlets. It is zero before this hub has made one.
+type fleetLoad struct{ votes, cloudlets uint64 }
+
 // voteCost is how many bytes a cloudlet's latest supplies have taken, for how many reports.
 type voteCost struct{ bytes, reports uint64 }
 
@@ -110,22 +113,32 @@ func (c *Coordinator) newVotes(p *peer) uint64 {
 
 // shouldBeQuiet compares a link's costs. Votes may take so many percent of what being asked would.
 func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
-	window, perEpoch, catalog := p.link.window, c.newVotes(p), c.standIns.perEpoch
+	window, perEpoch, catalog, largest := p.link.window, c.newVotes(p), c.standIns.perEpoch, c.largestWindow(p)
 	getsParts := c.partsSave(p, 100)
 	if getsParts {
 		catalog = c.partsCost(p)
 	}
 	asked := catalog + sumsBytes + min(perEpoch, window/max(c.state.Stride, 1))*usualVoteBytes
+	if c.isLightFleet(percent) {
+		asked, largest = max(asked, uint64(p.Budget/4)), c.mostHeld(p)
+	}
 	if uint64(p.Budget/4) > catalog {
 		asked = min(asked, uint64(p.Budget/4)) // which leaves the rest to calls and photos
 	}
-	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*c.largestWindow(p)
+	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*largest
 	// A surge may touch much of the catalog. A link whose budget has no room for all of that keeps up with its changes, if those are cheap.
 	keepsUp := c.standIns.whole > uint64(p.Budget/4) && c.holdsWhole(p.link) && !getsParts
 	if isCheaper = isCheaper && !keepsUp; c.config.Quiet != nil {
 		isCheaper = c.config.Quiet(p.ID, isCheaper)
 	}
 	return isCheaper && p.link.canBeQuiet
+}
+
+// isLightFleet reports whether a successor is briefed, and the mean window is within so many percent of a light producer's. A few busy cloudlets
+// would then save few of the fleet's bytes, while a new leader would wait for their links. So each is quiet if its budget allows.
+func (c *Coordinator) isLightFleet(percent uint64) bool {
+	load := c.standIns.load
+	return c.config.Brief != nil && c.rules.Districts != nil && load.cloudlets > 0 && 100*load.votes <= percent*tally.LightVotes*load.cloudlets
 }
 
 // mustBeQuiet reports whether a cloudlet's window is within so many percent of a light producer's, in a fleet whose steps spare those no change of the catalog.
@@ -174,6 +187,10 @@ func (c *Coordinator) chooseKinds(a *attempt) {
 	c.standIns.follow(a.result.Scheme)
 	c.outbox.sets.Add(a.result.Scheme.Digest, a.result.Scheme.Entries) // A post may hold it.
 	c.standIns.release()
+	c.standIns.load = fleetLoad{cloudlets: uint64(len(a.known))}
+	for _, k := range a.known {
+		c.standIns.load.votes += likelyWindow(k.cuts)
+	}
 	for i, p := range a.peers {
 		if p.link != nil {
 			c.chooseKind(p, a.known[i].cuts)

@@ -36,10 +36,11 @@ const supplyOverhead = 100
 // brings reports whether the cut that a question waits for will come of a fetch.
 func (f *fetch) brings(w *waiting) bool {
 	wanted := cutName{w.Epoch, w.At()}
-	if f.IsLookup() || f.frame != w.frame {
+	// A standing fetch by another vocabulary must be replaced: the cloudlet's form and calls go by it too.
+	if f.IsLookup() || f.frame != w.frame || f.IsStanding() && f.Words.Version != w.Words.Version {
 		return false
 	}
-	return wanted == f.next || f.IsStanding() && f.Words.Version == w.Words.Version && f.next.before(wanted)
+	return wanted == f.next || f.IsStanding() && f.next.before(wanted)
 }
 
 // take takes in a supply.

@@ -29,6 +29,7 @@ type standIns struct {
 	rules  map[sharedRulesKey]*sharedRules
 	scopes map[catalog.ScopeID]func() (*step.Scope, error)
 	catalogCost
+	load     fleetLoad
 	renewals renewals
 }
 

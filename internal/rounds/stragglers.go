@@ -109,8 +109,8 @@ func (c *Coordinator) showsLife(j *job, p *peer) bool {
 	if !link.WasHeard || !last.After(c.cutOf(j)) {
 		last = time.Time{}
 	}
-	if p.awaitsHello() { // It is on its way to a link, as to a new leader.
-		return p.missingSince.IsZero() && !c.reached(last.Add(relinkTime))
+	if p.awaitsHello() { // It is on its way to a link, as to a new leader, which could not call it before it started.
+		return p.missingSince.IsZero() && !last.IsZero() && !c.reached(later(last, c.startedAt).Add(relinkTime))
 	}
 	if pace.Held && p.available(j.epoch, c.now) {
 		last = later(last, c.now.Add(-pace.HeldAgo))

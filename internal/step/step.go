@@ -1,11 +1,3 @@
-// Package step is the centralized computation that defines the right ranking.
-// It is what one server holding every report would run each epoch: pure,
-// deterministic, and ignorant of links and rounds.
-//
-// Learn decides what the events are, from a sample of the reports up to the
-// epoch's learning cut. Rank scores them exactly, and checks that no guard over
-// the remaining reports is heavy enough to hide another. Each has producers of
-// its own. The sample shapes events. It never sets a score.
 package step
 
 import (

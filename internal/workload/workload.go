@@ -1,5 +1,3 @@
-// Package workload reads a workload folder: a recording of the reports that a
-// fleet received, with the fleet, a gazetteer and the faults to inject.
 package workload
 
 import (

@@ -81,7 +81,8 @@ func TestACardTakesItsNodesFileFromTheBootPartition(t *testing.T) {
 			t.Errorf("the result is %q, without %q", m.read(folder+"result.txt"), result)
 		}
 	}
-	boot(true, "")
+	m.write(folder+"p1.json.txt", "sound") // Windows hides the last ending.
+	boot(false, "ends in .json")
 
 	m.write(folder+"p1.json", "torn")
 	boot(false, "it lacks a key")

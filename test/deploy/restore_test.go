@@ -42,6 +42,7 @@ func (d *deployment) replaceHubOutOfReach() {
 func (r *rig) restoreInstalled() {
 	d := deploy(r, 1)
 	d.crest("backup", "backup", "--dir", "d")
+	d.crest("backup", "folder/", "--dir", "d")
 	d.refused("no hub has run from", "restore", "backup", "--config", "d/config/hubs/h0.json")
 	d.stops["h0"]()
 
@@ -53,6 +54,7 @@ func (r *rig) restoreInstalled() {
 		}
 	}
 	must(0, filepath.WalkDir(home, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, owner, -1) }))
+	d.crest("restore", "folder/", "--config", "machines/h0/node.json") // That user can read neither backup.
 	d.crest("restore", "backup", "--config", "machines/h0/node.json")
 	must(0, filepath.WalkDir(home, func(path string, entry fs.DirEntry, err error) error {
 		if got := must(entry.Info()).Sys().(*syscall.Stat_t).Uid; int(got) != owner {

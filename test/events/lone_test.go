@@ -3,6 +3,9 @@ package events
 import (
 	"testing"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/model/district/districttest"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -29,4 +32,29 @@ func TestALoneReportBesideACrowdIsEndedByItsName(t *testing.T) {
 	s.want(s.rank(), "fire", 1)
 	s.save("p0", report.Report{Reporter: sent[0].reporter, Text: "The fire at Heron Market is out"})
 	s.want(s.rank(), "fire")
+}
+
+// loneInADistrict ranks a busy fleet with one district whose only report has no pin, and returns that district's rows.
+func loneInADistrict(t *testing.T, text string) (int, *ranking.Ranking) {
+	s := sceneWithSites(t, []geo.Point{origin, at(55_000, 0)})
+	s.rules().Districts, s.rules().DistrictK = districttest.Strips(2, 29, -90.75, 2, 0.5), 10
+	s.sayAt("p0", 400, "Fire at Cypress School", within(20, origin))
+	s.sayAt("p1", 1, text, unpinned)
+	r := s.rank()
+	return len(s.last.Districts[1].Events), r
+}
+
+func TestALoneReportWithoutAPinGetsARowForItsAddressWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
+	for text, want := range map[string]int{"House on fire at 12 Oak Street": 1, "Gas leak at 4410 Highway 23": 1, "I live at 12 Oak Street": 0, "Huge fire, says Abc Thirteen": 0} {
+		if rows, r := loneInADistrict(t, text); rows != want {
+			t.Errorf("%q: want %d rows in its district, but %s", text, want, brief(r))
+		}
+	}
+}
+
+func TestALoneReportWithoutAPinGetsARowForItsLandmarkWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
+	rows, r := loneInADistrict(t, "Gas leak at Kovalu Market")
+	knownbug.Always(t, "lone-landmark-gets-no-row", wrongIf(rows != 1, r))
 }

@@ -1,6 +1,7 @@
 package hubs
 
 import (
+	"context"
 	"os"
 	"slices"
 	"strings"
@@ -34,9 +35,10 @@ func TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader(t *testing.T) {
 	leader, followers := r.roles()
 	relays[0][leader].cut.Store(true)
 	relays[1][followers[0]].cut.Store(true)
-	r.await(leader, func(got *ranking.Ranking) bool { return !got.Complete })
+	// It can be back through a follower so soon that no ranking lacks it.
+	r.until("the cut has struck the first cloudlet's link", func(context.Context) bool { return relays[0][leader].hasLost.Load() })
 	time.Sleep(30 * time.Second) // the link must time out first
-	r.await(followers[1], complete)
+	r.report(followers[1], "Pelican Bridge is down")
 	if now, _ := r.roles(); now == followers[0] {
 		t.Errorf("the lead has gone to hub %d, which hears no more cloudlets", now)
 	}

@@ -14,6 +14,8 @@ import (
 type relay struct {
 	address string
 	cut     atomic.Bool
+	// hasLost is true once a cut has swallowed bytes.
+	hasLost atomic.Bool
 	// rates, if set, limit the way there and the way back.
 	rates atomic.Pointer[[2]*rate.Limiter]
 }
@@ -54,6 +56,7 @@ func (r *relay) pass(from, to net.Conn, way int) {
 		n, err := from.Read(buf)
 		if err == nil && r.cut.Load() {
 			lost = true
+			r.hasLost.Store(true)
 			continue
 		}
 		if err != nil || lost {

@@ -2,18 +2,25 @@ package outage
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
 	"crest/internal/lab/remains"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
+	"crest/internal/model/report"
 )
 
 func (r *rig) formSaysDrill(cloudlet int) (says bool) {
@@ -24,6 +31,13 @@ func (r *rig) formSaysDrill(cloudlet int) (says bool) {
 		return status == http.StatusOK
 	})
 	return says
+}
+
+func errorIf(isSo bool, wrong string) error {
+	if isSo {
+		return errors.New(wrong)
+	}
+	return nil
 }
 
 func (r *rig) refuses(cause string, args ...string) {
@@ -75,6 +89,7 @@ func TestFromADrillToAStorm(t *testing.T) {
 				revive = r.nodes.Hubs[2].Revive
 			}
 			r.crest("operation", "start", "storm", "--wait", "0s")
+			knownbug.Always(t, "away-form-says-exercise", errorIf(r.formSaysDrill(far), "the storm has begun, and a form says that no help is sent"))
 			real := r.call(household(2, attic))
 			r.tell(far, depot, 5)
 			revive()
@@ -110,8 +125,12 @@ func TestFromADrillToAStorm(t *testing.T) {
 			r.wantText("/v1/operations/spring/rankings/latest.cap", "<status>Exercise</status>")
 			r.wantText("/v1/operations/spring/calls", "trapped in the attic")
 
+			storm := r.settled().at(depot).ID
 			restore()
 			wantStorm(real, again, corrected)
+			if id := r.settled().at(depot).ID; id != storm {
+				t.Errorf("after the restore, %s is %s", storm, id)
+			}
 			r.wantText("/v1/operations/spring/rankings/latest", played)
 		})
 	}
@@ -120,7 +139,8 @@ func TestFromADrillToAStorm(t *testing.T) {
 func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r := start(t, plan{})
 	r.tell(near, market, 4)
-	r.ranked(market)
+	r.request(http.MethodPost, "/v1/incidents/"+r.ranked(market)[0], `{"status": "assigned", "owner": "Engine 4", "by": "Sector 4"}`)
+	r.wantText("/v1/incidents", "Engine 4")
 	closed, open := r.call(household(0, attic)), r.call(household(1, attic))
 	r.wantCalls(map[string]call.State{closed: call.Open, open: call.Open})
 	r.decide(closed, call.Closed)
@@ -138,6 +158,8 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r.crest("operation", "start", "second", "--carry", "--wait", "0s")
 	r.wantCalls(map[string]call.State{open: call.Acknowledged})
 	r.wantText("/v1/calls/"+open, "Boat 7")
+	_, incidents := r.request(http.MethodGet, "/v1/incidents", "")
+	knownbug.Always(t, "carry-leaves-incidents", errorIf(!bytes.Contains(incidents, []byte("Engine 4")), "an assigned incident is only in the ended operation"))
 	r.decide(open, call.Closed)
 	r.without(far)
 	r.refuses("may have pleas that wait at p2", "operation", "start", "third", "--drill")
@@ -155,6 +177,69 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r.wantCalls(map[string]call.State{open: call.Acknowledged, unsent: call.Open})
 }
 
+// unsure has more people write possible pleas at far than a cloudlet sends whole, and returns the IDs of their rows.
+func (r *rig) unsure(first int) (ids []string) {
+	r.Helper()
+	reports := make([]report.Report, 90)
+	for i := range reports {
+		reports[i] = household(first+i, "I feel dizzy")
+	}
+	for _, line := range saveAtOnce(r, far, reports) {
+		var receipt report.Receipt
+		r.must(json.Unmarshal(line, &receipt))
+		ids = append(ids, fmt.Sprintf("C-%s-%d", receipt.Producer, receipt.Seq))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// awaitUnfetched returns once the hubs know of so many possible pleas, and lack some of their texts.
+func (r *rig) awaitUnfetched(all int) {
+	r.Helper()
+	r.until("the hubs count the possible pleas", func() bool {
+		type sums struct{ Doubtful, Unfetched int }
+		counts := get[struct{ Counts sums }](r, "/v1/calls").Counts
+		return counts.Doubtful == all && counts.Unfetched > 0
+	})
+}
+
+func (r *rig) wantPossiblePleas(ids []string) {
+	r.Helper()
+	r.until("every possible plea has a row", func() bool {
+		var listed []string
+		for _, row := range get[callsPage](r, "/v1/calls?kind=doubtful&limit=500&wait=1").Calls {
+			listed = append(listed, row.ID)
+		}
+		slices.Sort(listed)
+		return slices.Equal(listed, ids)
+	})
+}
+
+func TestPossiblePleasOutlastARealOperation(t *testing.T) {
+	r := start(t, plan{})
+	ids := r.unsure(0)
+	r.awaitUnfetched(len(ids))
+	r.settled()
+	r.crest("operation", "start", "spring", "--drill")
+	r.crest("operation", "start", "storm")
+	r.settled()
+	r.crest("operation", "start", "third")
+	r.crest("operation", "purge", "unnamed")
+	r.wantPossiblePleas(ids)
+}
+
+func TestOnlyRealPossiblePleasOutlastADrill(t *testing.T) {
+	r := start(t, plan{})
+	heal := r.startADrillWithoutFar()
+	real := r.unsure(0)
+	heal()
+	r.awaitFollowing()
+	r.awaitUnfetched(len(real) + len(r.unsure(len(real))))
+	r.crest("operation", "start", "storm")
+	r.awaitUnfetched(len(real))
+	r.wantPossiblePleas(real)
+}
+
 func TestADrillNeverSwallowsARealPlea(t *testing.T) {
 	r := start(t, plan{epoch: "10s"})
 	r.await("every cloudlet is counted", func(p published) bool { return p.Complete })
@@ -165,18 +250,54 @@ func TestADrillNeverSwallowsARealPlea(t *testing.T) {
 	r.wantCalls(map[string]call.State{plea: call.Open})
 }
 
+// startADrillWithoutFar uses that hubs which have never counted a cloudlet leave it out of the roll call.
+func (r *rig) startADrillWithoutFar() (heal func()) {
+	r.Helper()
+	heal = cut(r, far)
+	r.without(far)
+	r.kill(r.nodes.Hubs[0])
+	r.must(os.RemoveAll(filepath.Join(r.layout.Dir, "config", "hubs", "h0.witness", "trace")))
+	r.crest("restore", "--empty")
+	r.nodes.Hubs[0].Revive()
+	r.crest("operation", "start", "spring", "--drill", "--wait", "0s")
+	return heal
+}
+
+// wantOnlyTheFirstCallReal reads a drill's two calls in each format, and as a webhook gets them.
+func (r *rig) wantOnlyTheFirstCallReal() {
+	r.Helper()
+	for path, marks := range map[string][2]string{
+		"/v1/calls": {`"real":true`, calls.NoExercise}, "/v1/scenes": {`"real":true`, calls.NoExercise}, "/v1/calls.csv": {",false\n", ",true\n"},
+		"/v1/calls.geojson": {`"real":true`, `"exercise":true`}, "/v1/calls.cot": {calls.NoExercise, "opex"}, "/v1/calls.kml": {calls.NoExercise, "Exercise: Call"},
+	} {
+		if _, body := r.request(http.MethodGet, path, ""); bytes.Count(body, []byte(marks[0])) != 1 || bytes.Count(body, []byte(marks[1])) != 1 {
+			r.Errorf("%s should have each of %q once: %s", path, marks, body)
+		}
+	}
+	var exercise sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var push struct {
+			Exercise bool
+			Data     struct{ ID string }
+		}
+		if json.NewDecoder(request.Body).Decode(&push) == nil {
+			exercise.Store(push.Data.ID, push.Exercise)
+		}
+	}))
+	defer receiver.Close()
+	r.crest("webhook", "add", receiver.URL)
+	r.until("only the second scene is pushed as an exercise", func() bool {
+		first, _ := exercise.Load("S-p2-1")
+		second, _ := exercise.Load("S-p2-2")
+		return first == false && second == true
+	})
+}
+
 func TestAPleaIsRealUntilItsFormSaysOtherwise(t *testing.T) {
 	for _, returnsInTheDrill := range []bool{true, false} {
 		t.Run(fmt.Sprint("back in the drill: ", returnsInTheDrill), func(t *testing.T) {
 			r := start(t, plan{})
-			heal := cut(r, far)
-			r.without(far)
-			// Hubs that have never counted a cloudlet leave it out of the roll call.
-			r.kill(r.nodes.Hubs[0])
-			r.must(os.RemoveAll(filepath.Join(r.layout.Dir, "config", "hubs", "h0.witness", "trace")))
-			r.crest("restore", "--empty")
-			r.nodes.Hubs[0].Revive()
-			r.crest("operation", "start", "spring", "--drill", "--wait", "0s")
+			heal := r.startADrillWithoutFar()
 			want := map[string]call.State{r.call(household(0, attic)): call.Open}
 			if returnsInTheDrill {
 				heal()
@@ -184,6 +305,7 @@ func TestAPleaIsRealUntilItsFormSaysOtherwise(t *testing.T) {
 				r.wantCalls(want)
 				r.call(household(1, attic))
 				r.callsUntil("the actor has called", func(p callsPage) bool { return len(p.Calls) == 2 })
+				r.wantOnlyTheFirstCallReal()
 			}
 			r.crest("operation", "start", "storm", "--wait", "0s")
 			heal()
@@ -192,6 +314,38 @@ func TestAPleaIsRealUntilItsFormSaysOtherwise(t *testing.T) {
 			r.wantCalls(want)
 		})
 	}
+}
+
+func TestARealCallersLaterWordsOutlastADrill(t *testing.T) {
+	r := start(t, plan{})
+	heal := r.startADrillWithoutFar()
+	plea := r.call(report.Report{Reporter: "ana", Text: attic})
+	heal()
+	r.awaitFollowing()
+	r.call(report.Report{Reporter: "ana", Text: "We are at 12 Elm Street"})
+	r.wantText("/v1/calls/"+plea, "12 Elm Street")
+	played := r.call(household(0, attic))
+	r.wantText("/v1/calls/"+played, attic)
+	r.request(http.MethodPost, "/v1/calls/"+played, `{"state": "acknowledged", "owner": "Boat 1", "by": "Sector 4"}`)
+	r.request(http.MethodPost, "/v1/calls/"+plea, `{"state": "acknowledged", "owner": "Boat 7", "by": "Sector 4"}`)
+	r.crest("operation", "start", "storm")
+	r.wantText("/v1/calls/"+plea, "12 Elm Street")
+	if rows := get[callsPage](r, "/v1/calls?state=all").Calls; len(rows) != 1 || rows[0].Owner != "Boat 7" || rows[0].State != call.Acknowledged {
+		t.Errorf("the storm has %+v", rows)
+	}
+}
+
+func TestAPleaFromAFormThatNeverHeardOfADrillIsRealInABundleToo(t *testing.T) {
+	r := start(t, plan{})
+	r.startADrillWithoutFar()
+	r.call(household(0, attic))
+	bundle := filepath.Join(t.TempDir(), "p2.zip")
+	r.crest("bundle", "take", bundle, "p2")
+	r.crest("bundle", "load", bundle)
+	r.wantText("/v1/calls", attic)
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	r.wantText("/v1/status", `"operation":"storm"`)
+	r.wantText("/v1/calls", attic)
 }
 
 func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {

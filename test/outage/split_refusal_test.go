@@ -41,4 +41,7 @@ func TestASplitThatCannotDivideItsEventIsRefusedAtOnce(t *testing.T) {
 	}
 	r.rule("split", whole.Events[0].ID, "--name", "Tarpon Street")
 	r.await("the split", func(p published) bool { return len(p.Events) == 3 && p.Events[2].Reporters == 8 })
+
+	// The ranking's few reports do not show what has been reported since.
+	r.rule("split", whole.Events[1].ID, "--name", "Juniper School")
 }

@@ -1,4 +1,3 @@
-// Package build says which build of crest is running. The linker's -X can set both of its variables.
 package build
 
 import (

@@ -1,5 +1,5 @@
 // Package knownbug marks a test's check as expected to fail, while its bug is
-// listed in the README or docs/known-issues.md. The test still runs, and a failure
+// listed in docs/known-issues.md. The test still runs, and a failure
 // of anything but the marked check fails it as usual.
 package knownbug
 
@@ -15,7 +15,7 @@ type T interface {
 func Always(t T, bug string, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Errorf("known bug %q is gone: make this a plain check, and take it out of the README or docs/known-issues.md", bug)
+		t.Errorf("known bug %q is gone: make this a plain check, and take it out of docs/known-issues.md", bug)
 		return
 	}
 	Sometimes(t, bug, wrong)

@@ -1,9 +1,3 @@
-// Package alarm sends a cloudlet's life-safety calls to the hubs.
-//
-// It stores nothing that sending needs. On each link the hub says which calls it has, in a call.Cursor,
-// and the log is read from there. The cursor moves only in the hubs' ledger, so no crash
-// at either end can lose a call. Little waits on the link itself, so the order of calls
-// is chosen as late as it can be.
 package alarm
 
 import (

@@ -189,9 +189,6 @@ func (q *queue) foldOf(c *call.Call, v voice, before int, g call.Gravity) (t top
 	case c.Crowd && v != callersVoice:
 		t = topic{event: c.Event, witnesses: true}
 		return t, q.addsNothing(t, c)
-	case floods && v == mutedVoice:
-		t.at = c.At
-		return t, true
 	}
 	t.words, t.at, t.place = c.Text, c.At, c.Place
 	return t, c.Sender() != "" && q.count(t, c.Received) >= usualRun

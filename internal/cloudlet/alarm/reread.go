@@ -24,7 +24,7 @@ func (a *Alarm) rereadFrom(through uint64) uint64 {
 	}))
 }
 
-// overlookedUpTo returns, of the last hours' reports up to a seq, the pleas and the other words of each sender in whom an earlier release
+// overlookedUpTo returns, of the last hours' reports up to a seq, the pleas, the possible pleas and the other words of each sender in whom an earlier release
 // saw no caller. It leaves out every other sender's calls: those may have travelled as a count, and would count twice.
 func (a *Alarm) overlookedUpTo(through uint64) []uint64 {
 	const mattersFor = 7 * 24 * time.Hour
@@ -48,7 +48,7 @@ func (a *Alarm) overlookedUpTo(through uint64) []uint64 {
 		s := senders[key]
 		s.seqs = append(s.seqs, saved.Seq)
 		s.wasHeard = s.wasHeard || got.Danger && (saved.Report.Danger || earlier.Extract(&saved.Report, nil).Danger)
-		s.pleads = s.pleads || got.Danger || r.mayHideAPlea(got) && !got.Unread
+		s.pleads = s.pleads || got.Danger || got.pleaChance() > 0 || r.mayHideAPlea(got) && !got.Unread
 		senders[key] = s
 		return nil
 	}, func(uint64) {})

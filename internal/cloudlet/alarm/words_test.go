@@ -163,6 +163,22 @@ func TestAMutedSendersCallOutlastsItsCorrection(t *testing.T) {
 	}
 }
 
+func TestOnlyTheRepeatsOfAMutedFloodTravelAsACount(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.mute("ana")
+	const sent = usualRun + 4
+	words := func(n int) string { return fmt.Sprintf("we are trapped, %d of us", 2+n) }
+	for n := range sent {
+		d.save(ticks("ana", words(n), ""))
+	}
+	shown := fmt.Sprintf("%+v", d.settle())
+	for n := range sent {
+		if !strings.Contains(shown, words(n)) {
+			t.Errorf("no row has %q", words(n))
+		}
+	}
+}
+
 func TestStrangersUnderTheFormsCrowdNameAreNoFlood(t *testing.T) {
 	d := newBoard(newBench(t))
 	d.mute(report.Crowd)

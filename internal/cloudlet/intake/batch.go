@@ -49,10 +49,13 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	asks := r.URL.Query().Has("ask") // Reading a report takes longer than saving it, and most batches have no sender at hand.
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
 		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
-			outcomes[places[i]].Warnings = h.warningsOf(submissions[i].Report, omitted[places[i]], result)
+			var said remarks
 			if asks {
-				outcomes[places[i]].Ask = h.questionOn(r, submissions[i].Report)
+				said = h.remarksOn(r, submissions[i].Report, result)
+			} else {
+				said = h.remarksOnPin(submissions[i].Report)
 			}
+			outcomes[places[i]].Warnings, outcomes[places[i]].Ask = warningsOf(said.doubt, omitted[places[i]], result), said.question
 		}
 	}
 	writeOutcomes(w, in, outcomes)

@@ -11,7 +11,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,7 +50,9 @@ type handler struct {
 	landmarks page.Landmarks
 	turns     turns
 	*desk
-	reader atomic.Pointer[reader]
+	// readerMu keeps a crowd of senders from each making the reader of new rules.
+	readerMu sync.Mutex
+	reader   *reader
 }
 
 // New serves POST /v1/reports with its batch, saved and traces, and the form's pages at
@@ -130,6 +132,7 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 	if result.Err != nil {
 		return result.Err
 	}
+	said := h.remarksOn(r, &p.report, result)
 	serve.JSON(w, savedStatus(result), struct {
 		Producer string          `json:"producer"`
 		Seq      uint64          `json:"seq,omitempty"`
@@ -138,7 +141,7 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		safety
 		Warnings []string `json:"warnings,omitempty"`
 		Ask      string   `json:"ask,omitempty"`
-	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.omitted, result)...), h.questionOn(r, &p.report)})
+	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, warningsOf(said.doubt, p.omitted, result)...), said.question})
 	return nil
 }
 

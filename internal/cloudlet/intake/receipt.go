@@ -10,6 +10,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
+	"crest/internal/step/tally"
 )
 
 // reader reads reports as the rounds will, by one version of the rules.
@@ -17,38 +18,51 @@ type reader struct {
 	rules *rules.Rules
 	where feature.Where
 	*feature.Extractor
+	votes *tally.Reader
 }
 
 func (h *handler) currentReader() *reader {
-	now, known := h.Rules(), h.reader.Load()
-	if known == nil || known.rules != now {
-		known = &reader{now, feature.Where{Site: now.Site(h.Producer), Fleet: now.Sites}, feature.ExtractorOf(now.Vocabulary())}
-		h.reader.Store(known)
+	h.readerMu.Lock()
+	defer h.readerMu.Unlock()
+	if now := h.Rules(); h.reader == nil || h.reader.rules != now {
+		votes := tally.NewReader(now)
+		h.reader = &reader{now, feature.Where{Site: now.Site(h.Producer), Fleet: now.Sites}, votes.Extractor, votes}
 	}
-	return known
+	return h.reader
 }
 
-// pinWarnings tells a program that its report's position cannot be the scene.
-func (h *handler) pinWarnings(r *report.Report, noFix bool) []string {
-	if noFix {
-		return []string{"the report is saved, but " + report.NoFix}
+// remarks is what a program's receipt says of a report's content.
+type remarks struct {
+	doubt position.Doubt
+	// question is what to ask the sender, in their language, or "".
+	question string
+}
+
+// remarksOn reads a report whole. A new one is read as the log has it, since its call and its vote then share that reading.
+func (h *handler) remarksOn(r *http.Request, sent *report.Report, result store.Result) (said remarks) {
+	reader := h.currentReader()
+	var read feature.Features
+	if saved, err := h.Store.Get(result.Seq); err == nil && !result.Repeated && saved.Report.Origin.ID == result.Origin {
+		read, said.doubt = reader.votes.Peek(reader.where.Site, &saved.Report)
+	} else {
+		read, said.doubt = reader.ExtractAt(sent, reader.where), reader.Doubt(sent, reader.where)
 	}
-	if r.Location == nil && r.Place == "" {
-		return nil
+	if sent.Location == nil && sent.Place == "" {
+		said.doubt = position.None
+	}
+	if read.PleaChance > 0 {
+		said.question = page.LanguageOf(r).T(page.DangerQuestion)
+	}
+	return said
+}
+
+// remarksOnPin only skims a report, and asks nothing.
+func (h *handler) remarksOnPin(sent *report.Report) remarks {
+	if sent.Location == nil && sent.Place == "" {
+		return remarks{}
 	}
 	reader := h.currentReader()
-	if doubt := reader.Doubt(r, reader.where); doubt != position.None {
-		return []string{"the report is saved, but " + doubt.String()}
-	}
-	return nil
-}
-
-// questionOn returns what a program should ask the sender of a report, in their language, or "".
-func (h *handler) questionOn(r *http.Request, saved *report.Report) string {
-	if reader := h.currentReader(); saved.Withdraws || reader.Extract(saved, reader.where.Site).PleaChance == 0 {
-		return ""
-	}
-	return page.LanguageOf(r).T(page.DangerQuestion)
+	return remarks{doubt: reader.Doubt(sent, reader.where)}
 }
 
 // isPlaced reports whether responders could find a report's place. A name that no gazetteer

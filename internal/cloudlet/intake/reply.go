@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 )
 
@@ -66,10 +67,14 @@ const strayWarning = "this cloudlet does not have the report that this corrects,
 	"it will once that report arrives, or the hubs find it at another cloudlet"
 
 // warningsOf returns what the sender of a saved report should know.
-func (h *handler) warningsOf(r *report.Report, omitted report.Omitted, result store.Result) []string {
-	warnings := h.pinWarnings(r, omitted.NoFix)
+func warningsOf(doubt position.Doubt, omitted report.Omitted, result store.Result) (warnings []string) {
+	if omitted.NoFix {
+		warnings = append(warnings, "the report is saved, but "+report.NoFix)
+	} else if doubt != position.None {
+		warnings = append(warnings, "the report is saved, but "+doubt.String())
+	}
 	if names := omitted.Fields; len(names) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the unknown fields %.200q are not read, and only exports show them; use those of docs/reports.md", strings.Join(names, ", ")))
+		warnings = append(warnings, fmt.Sprintf("the unknown fields %.200q are not read, and only exports show them; use those of a hub's /v1/openapi.yaml", strings.Join(names, ", ")))
 	}
 	if names := omitted.Dropped; len(names) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the report is saved without %.200q, since unknown fields may have %d bytes in all", strings.Join(names, ", "), report.MaxTextBytes))

@@ -41,6 +41,7 @@ func TestInABrowserAnAddressOutlastsTheQuestionAboutDanger(t *testing.T) {
 	for _, press := range []string{"yes", "no", "Enter"} {
 		c, ctx := start(t), browse(t, "en", true)
 		act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)), enter("text", featuretest.Doubtful()[0]), click("send"))
+		act(ctx, t, chromedp.WaitVisible(css("#yes"))) // The form before it has a #where too.
 		see(ctx, t, "both-questions", "#where", string(page.DangerQuestion), "where is it?")
 		if act(ctx, t, enter("where", "12 Elm Street")); press == "Enter" {
 			act(ctx, t, enter("where", kb.Enter))

@@ -1,9 +1,3 @@
-// Package mirror keeps a copy of a cloudlet's log in a second process on the
-// site's own network. A Server holds the copy. The cloudlet's Keeper dials it,
-// decides which of the two is behind, and then sends it every commit.
-//
-// The cloudlet commits first, so a mirror is never ahead of a cloudlet whose disk
-// is sound. One that is ahead proves that the cloudlet has lost something.
 package mirror
 
 import (

@@ -1,6 +1,3 @@
-// Package page writes the pages that citizens see: the form, the receipt, and
-// the page for adding a photo. They need no script, cookie or second request, so
-// they work in the cut-down browser that a phone opens on joining a network.
 package page
 
 import (

@@ -1,8 +1,3 @@
-// Package sms saves text messages as reports, and texts commanders' answers back.
-//
-// A gateway gets its reply only once the report is durable, and sends a message again until it has one.
-// The gateway's ID of the message is the report's, so a retry counts once.
-// question.go asks whether a life is in danger, and pace.go keeps two machines from texting each other for ever.
 package sms
 
 import (

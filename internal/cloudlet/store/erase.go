@@ -65,7 +65,7 @@ func (s *state) hasPurged(entries []entry) bool {
 }
 
 func (s *state) progress() operation.Progress {
-	return operation.Progress{Running: s.Operations.Running().ID, Unwarned: s.scopeOf(s.Operations.Running().ID).Unwarned, Erased: s.Erased}
+	return operation.Progress{Running: s.Operations.Running().ID, Warning: s.scopeOf(s.Operations.Running().ID).Warning, Erased: s.Erased}
 }
 
 // Progress says how far this disk has followed the operations.

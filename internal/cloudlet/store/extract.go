@@ -169,6 +169,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 		}
 		next := e.source
 		next.Head, next.Hash, next.Reach, next.Held = own.Head, e.base, max(next.Reach, own.Reach), own.Held
+		next.HeldUnwarned = own.HeldUnwarned
 		next.NewVoids, next.division, next.Erased = 0, own.joined(next.division), own.Erased
 		if s.role != copied {
 			if own.Astray.open() {

@@ -93,6 +93,8 @@ type state struct {
 	Carries bool `json:"carries,omitempty"`
 	// Held is this disk's own, and is not taken from a twin.
 	Held span `json:"held,omitzero"`
+	// HeldUnwarned is this disk's own too. It is the last place that was held while the form did not say "exercise".
+	HeldUnwarned uint64 `json:"held_unwarned,omitempty"`
 	// EarlierUptime is this disk's own too: see lived.
 	EarlierUptime time.Duration `json:"earlier_uptime_ns,omitempty"`
 	// Inherited is as Store.Inherited returns it.

@@ -81,6 +81,9 @@ func (s *Store) hold(reports []pending) {
 	}
 	s.outer.expect(len(fresh), true, func(i int) token { return tokenOf(heldAs(fresh[i].content)) })
 	entries := next.Held.add(fresh...)
+	if !s.openedInADrill {
+		next.HeldUnwarned = next.Held.Through
+	}
 	if err := s.commit(next, entries...); err != nil {
 		fail(dependent, err)
 	}
@@ -206,6 +209,7 @@ func (s *Store) admitHeld() error {
 	for s.Held() > 0 {
 		next := s.current.Load().state
 		var reports []pending
+		wasUnwarned := next.Held.After < next.HeldUnwarned
 		for size := 0; next.Held.count() > 0 && len(reports) < maxGroup && size < extractBytes; {
 			next.Held.After++
 			a, err := s.disk.held(next.Held.After)
@@ -222,6 +226,9 @@ func (s *Store) admitHeld() error {
 			if p.result.Err != nil {
 				return p.result.Err
 			}
+		}
+		if wasUnwarned {
+			next.division = next.relapsed(s.Head()+1, n.nextSeq()-1)
 		}
 		if err := n.commit(next); err != nil {
 			return err

@@ -25,8 +25,7 @@ type share struct {
 	Floor uint64 `json:"floor"`
 	// Began is the last report that was saved before it began. The steps of the one before may have read that far.
 	Began uint64 `json:"began,omitempty"`
-	// Unwarned is the last report that was saved before the form said that this is a drill, if it is one. Those are real.
-	Unwarned uint64 `json:"unwarned,omitempty"`
+	operation.Warning
 	// Kept are the earlier reports that it has too, for the sake of their calls.
 	Kept seqList `json:"kept,omitempty"`
 }
@@ -123,6 +122,16 @@ func (d division) trimmed(keep uint64) division {
 	return d
 }
 
+// relapsed is for a log that takes in reports which it has held without knowing of the running drill.
+func (d division) relapsed(first, last uint64) division {
+	if len(d.Shares) > 0 && d.Operations.Running().Drill && first <= last {
+		d.Shares = slices.Clone(d.Shares)
+		running := &d.Shares[len(d.Shares)-1]
+		running.Relapses = append(slices.Clip(running.Relapses), [2]uint64{first, last})
+	}
+	return d
+}
+
 // InOperation has a stopped cloudlet's log read as it was in one operation.
 func InOperation(id operation.ID) Option { return func(s *Store) { s.readsIn = &id } }
 
@@ -165,6 +174,9 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		return nil
 	}
 	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
+	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
+		return ErrPaused
+	}
 	before := now.scopeOf(was.Operations.Running().ID)
 	saidDrill := before.known.Running().Drill
 	for i, o := range now.Operations {
@@ -179,8 +191,8 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 		if err != nil {
 			return err
 		}
-		if next.Unwarned = before.Unwarned; !saidDrill {
-			next.Unwarned = s.Head()
+		if next.Warning = before.Warning; !saidDrill {
+			next.Warning = operation.Warning{Unwarned: s.Head()}
 		}
 		now.Shares = append(now.Shares, next)
 	}
@@ -199,7 +211,7 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea fun
 }
 
 // shareAfter leaves to a drill only what was surely saved before its end. To a real operation, or a drill of which the form said nothing, it leaves only what that has counted.
-// Real calls that are carried over, or that the hubs may lack, are kept.
+// Real calls and possible pleas that are carried over, or that the hubs may lack, are kept.
 func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, mayBePlea func(*report.Report) bool) (share, error) {
 	if hash, err := s.Hash(h.Cut); errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash {
 		h = operation.Handover{Drift: h.Drift} // The hubs knew another log.
@@ -219,13 +231,23 @@ func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h 
 		floor = sure
 	}
 	next, callers := share{Operation: id, Floor: max(floor, ended.Floor), Began: began}, map[string]bool{}
-	from, carried := h.Sent, slices.Sorted(slices.Values(h.Carried))
-	if len(carried) > 0 {
+	isReal := func(saved *Saved) bool {
+		return !last.Drill || ended.Missed(saved.Seq) || ended.known.WasRealBefore(last.ID, s.Producer(), saved.Received)
+	}
+	from, carried := h.Sent, slices.Clone(h.Carried)
+	for _, stub := range h.Unfetched {
+		if saved, err := s.FindOrigin(stub.Origin); err == nil && (isReal(&saved) || saved.Report.CarriedTo(s.Producer())) {
+			carried = append(carried, saved.Seq)
+		} else if err != nil && !errors.Is(err, ErrNotFound) {
+			return share{}, err
+		}
+	}
+	if slices.Sort(carried); len(carried) > 0 {
 		from = min(from, max(carried[0], 1)-1)
 	}
 	err = s.scanIn(ended, from, next.Floor, func(saved Saved) error {
 		_, isCarried := slices.BinarySearch(carried, saved.Seq)
-		mayLackIt := saved.Seq > h.Sent && (!last.Drill || saved.Seq <= ended.Unwarned || ended.known.WasRealBefore(last.ID, s.Producer(), saved.Received))
+		mayLackIt := saved.Seq > h.Sent && isReal(&saved)
 		if r := &saved.Report; isCarried || mayLackIt && (callers[r.Reporter] || mayBePlea(r)) {
 			next.Kept, callers[r.Reporter] = append(next.Kept, saved.Seq), r.Reporter != ""
 		}

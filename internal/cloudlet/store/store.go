@@ -1,27 +1,3 @@
-// Package store is a cloudlet's durable log of reports, with their photos and
-// the cuts that divide the log into epochs.
-//
-// Nothing is returned before it is on disk. A report's photos are synced first,
-// by the caller's goroutine. One writer then commits all waiting reports
-// and the log's state together, and only afterwards moves Head and
-// answers. Cuts and clock samples take their turn on the same writer.
-//
-// Each report gets its origin when it is first saved, held or not. One that comes with an
-// origin, from a merge or from another cloudlet, keeps it and enters the log once.
-//
-// A mirrored log has a twin on another machine: a store opened as a copy, which
-// adopts what this one exports. Package mirror carries it there.
-//
-// A store's folder holds:
-//
-//	reports.db           the log and the state: see package tape
-//	reports.witness      a spare of its newest root
-//	index/               finds reports in the log, and is made again if it is lost
-//	reports.db.damaged   the log as it was before its last repair
-//	origins.json         the origins that retries got while they were held
-//	ballast              space that is given up when a full disk fails a write
-//	photos/              originals, each named by its SHA-256
-//	incoming/            uploads in progress, emptied at each start
 package store
 
 import (
@@ -101,6 +77,8 @@ type Store struct {
 	siteBefore *report.Site
 	// readsIn is that of InOperation.
 	readsIn *operation.ID
+	// openedInADrill is what the form says until the store is opened again.
+	openedInADrill bool
 	// outerPath and owner are those of WithWitness.
 	outerPath string
 	owner     uint64
@@ -169,6 +147,7 @@ func open(dir string, role role, machine clock.Machine, options ...Option) (*Sto
 		return s.release()
 	})
 	err := s.load()
+	s.openedInADrill = err == nil && s.current.Load().Operations.Running().Drill
 	go s.write()
 	if err == nil && role == alone {
 		err = s.Resume(context.Background())

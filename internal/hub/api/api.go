@@ -1,5 +1,3 @@
-// Package api is the hub's HTTP interface: rankings in every format, events,
-// announcements, rulings and the board. docs/api.md describes it.
 package api
 
 import (

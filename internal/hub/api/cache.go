@@ -34,6 +34,7 @@ type caches struct {
 	labels, cloudletIDs      numbering
 	idle                     idleSites
 	late                     atomic.Pointer[keptLate]
+	searchables              atomic.Pointer[keptSearchables]
 	standings                atomic.Pointer[keptStandings]
 	maps                     *lru.Cache[mapKey, func() (*body, error)]
 	callPages, longCallPages *lru.Cache[readerKey, *keptCalls]

@@ -15,6 +15,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/redact"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -126,9 +127,10 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 
 func (s *server) presentRows(reader access.Holder, rows []calls.Row, now time.Time, withEvents bool) {
 	rules := s.newestRules()
-	places, muted := s.gazetteerOf(rules), rules.Muted()
+	places, muted, isReal := s.gazetteerOf(rules), rules.Muted(), s.Ledger.RealInTheDrill()
 	for i := range rows {
 		row := &rows[i]
+		row.Real = isReal != nil && isReal(row.Producer, row.Seq, row.Home(), row.Received)
 		row.Relocate(places)
 		if s.narrowCall(row, reader.Districts); withEvents {
 			row.Event = s.presentEvent(row)
@@ -186,6 +188,9 @@ func (s *server) redactCall(row *calls.Row) {
 		row.People = 0
 	}
 	row.Owner, row.Ticket, row.GravestText = redact.Owner(row.Owner), "", ""
+	if row.News != nil {
+		row.News = &calls.News{Received: row.News.Received, Plight: plight.Plight{Signs: row.News.Plight.Signs}}
+	}
 	row.Message, row.Decision = s.redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
 	row.LatestText, row.SameSender, row.SenderCalls = s.redactWords(row.LatestText, row.Contacts), nil, nil
 	for i, past := range row.History {

@@ -95,30 +95,6 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	}{row, outcome})
 }
 
-// postCalls takes no filter in place of its list, so that it can close no household that its maker has not seen.
-func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
-	var asked struct {
-		callVerdict
-		Calls []call.Sight `json:"calls"`
-	}
-	if err := readJSON(w, r, &asked); err != nil {
-		return err
-	}
-	if err := checkSights(asked.Calls); err != nil {
-		return err
-	}
-	d, at, err := s.decisionOf(r, asked.callVerdict, 0)
-	if err != nil {
-		return err
-	}
-	coverage, err := s.Calls.RuleOnAll(r.Context(), d, asked.Calls, at)
-	if err != nil {
-		return err
-	}
-	coverage.Undo += s.undoOffset()
-	return writeJSON(w, http.StatusOK, coverage)
-}
-
 func checkSights(rows []call.Sight) error {
 	named := map[string]bool{}
 	isFaulty := func(row call.Sight) bool {

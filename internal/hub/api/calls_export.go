@@ -38,7 +38,15 @@ func (s *server) csvFormat(name, columns string, linesOf func(*calls.Row) [][]st
 	marks := s.csvMarks(s.Provisional)
 	return callsFormat{
 		name: name, contentType: csvType, head: strings.Join(append([]string{columns}, marks...), ",") + "\n",
-		row: func(row *calls.Row) ([]byte, error) { return csvOf(marked(linesOf(row), marks)) },
+		row: func(row *calls.Row) ([]byte, error) {
+			lines := marked(linesOf(row), marks)
+			for _, line := range lines {
+				if row.Real { // The last mark is "exercise".
+					line[len(line)-1] = "false"
+				}
+			}
+			return csvOf(lines)
+		},
 	}
 }
 
@@ -217,5 +225,5 @@ func (s *server) callFeature(row *calls.Row) ([]byte, error) {
 		History    any `json:"history,omitempty"`
 		Location   any `json:"location,omitempty"`
 		SameSender any `json:"same_sender,omitempty"`
-	}{Row: row, Exercise: s.isDrill()}})
+	}{Row: row, Exercise: s.isDrill() && !row.Real}})
 }

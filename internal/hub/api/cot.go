@@ -79,7 +79,7 @@ func (s *server) cotOf(m marker, ofType string, at time.Time, life time.Duration
 	} else if m.at != nil {
 		e.Type, e.Point = ofType, cotPoint{degrees(m.at.Lat), degrees(m.at.Lon), cotUnknown, strconv.FormatInt(m.radiusM, 10), cotUnknown}
 	}
-	if cluster.Drill {
+	if cluster.Drill && !m.real {
 		e.Exercise = "e"
 	}
 	data, err := xml.Marshal(e)
@@ -154,7 +154,7 @@ func (s *server) callsCoT() callsFormat {
 
 func (s *server) cotOfCall(row *calls.Row) ([]byte, error) {
 	if row.State != call.Open && row.State != call.Acknowledged {
-		return s.cotOf(marker{id: row.ID, name: fmt.Sprintf("Call %s, %s", row.ID, row.State)}, cotDelete, s.Now(), cotCallLife)
+		return s.cotOf(marker{id: row.ID, name: fmt.Sprintf("Call %s, %s", row.ID, row.State), real: row.Real}, cotDelete, s.Now(), cotCallLife)
 	}
 	return s.cotOf(s.markerOfCall(row), cotCall, s.Now(), cotCallLife)
 }

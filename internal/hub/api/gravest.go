@@ -18,27 +18,31 @@ import (
 
 const (
 	gravestScenes  = 5
+	gravestNews    = 3
 	worstDistricts = 3
-	// A wait or a later message can raise a scene's urgency and change no count, so the gravest are worked out again after this long.
+	// A scene's words can change while no count does, so the gravest are worked out again after this long.
 	gravestLife = 10 * time.Second
 )
 
-// gravest has the gravest scenes that nobody has. A lean stream carries it, so that a thousand boards need not ask.
+// gravest has the gravest scenes that nobody has, and the gravest news of the others. A lean stream carries it, so that a thousand boards need not ask.
 type gravest struct {
 	Scenes []graveScene `json:"scenes"`
 	// Districts are those with the most such scenes.
 	Districts []string `json:"districts"`
 	Partial   bool     `json:"partial"`
 	// News counts the scenes that have a team, and something that no commander has seen.
-	News    int `json:"news"`
-	unowned int
+	News int `json:"news"`
+	// WithNews are the first of those.
+	WithNews []graveScene `json:"with_news"`
+	unowned  int
 }
 
 // graveScene is as much of a shownScene as Live has.
 type graveScene struct {
-	ID         string            `json:"id"`
-	Title      string            `json:"title"`
-	Text       string            `json:"text"`
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	// Text is left out if it is the Title.
+	Text       string            `json:"text,omitempty"`
 	Location   *ranking.Location `json:"location"`
 	AtCloudlet bool              `json:"at_cloudlet,omitempty"`
 	District   string            `json:"district,omitempty"`
@@ -46,6 +50,20 @@ type graveScene struct {
 	Reasons    []string          `json:"reasons"`
 	Received   time.Time         `json:"received"`
 	Report     call.Report       `json:"report,omitempty"`
+	Owner      string            `json:"owner,omitempty"`
+	Teams      []string          `json:"teams,omitempty"`
+	Said       *shownNews        `json:"said,omitempty"`
+}
+
+func graveScenesOf(page *scenePage) []graveScene {
+	found := []graveScene{}
+	for _, one := range page.Scenes {
+		if one.Text == one.Title {
+			one.Text = ""
+		}
+		found = append(found, graveScene{one.ID, one.Title, one.Text, one.Location, one.AtCloudlet, one.District, one.Urgency, one.Reasons, one.Received, one.Report, one.Owner, one.Teams, one.Said})
+	}
+	return found
 }
 
 // gravestWatch keeps the gravest up to date for the readers of one sight.
@@ -113,24 +131,28 @@ func (s *server) renewGravest(w *gravestWatch, byDistrict func() map[string]call
 		basis = nil
 		for _, id := range append([]string{""}, own...) {
 			c := byDistrict()[id]
-			basis = fmt.Appendln(basis, c.Scenes, c.Unowned, c.News, c.Calls, c.Gravest, c.Urgency)
+			basis = fmt.Appendln(basis, c.Scenes, c.Unowned, c.News, c.Calls, c.Gravest, c.Trace)
 		}
 	}
 	if known := w.known.Load(); known != nil && !known.Partial && string(basis) == w.basis && time.Since(w.at) < gravestLife {
 		return
 	}
 	w.basis, w.at = string(basis), time.Now()
-	page, err := s.scenePage(sceneQuery{reader: w.reader, SceneQuery: calls.SceneQuery{Districts: w.reader.Districts, Show: calls.Unowned, Limit: gravestScenes}})
+	first := func(show calls.Show, limit int) (*scenePage, error) {
+		return s.scenePage(sceneQuery{reader: w.reader, SceneQuery: calls.SceneQuery{Districts: w.reader.Districts, Show: show, Limit: limit}})
+	}
+	withNews := &scenePage{}
+	page, err := first(calls.Unowned, gravestScenes)
+	if err == nil && page.Counts.News > 0 {
+		withNews, err = first(calls.WithNews, gravestNews)
+	}
 	if err != nil {
-		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, Districts: []string{}})
+		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, WithNews: []graveScene{}, Districts: []string{}})
 		last.Partial = true
 		w.known.Store(&last)
 		return
 	}
-	found := &gravest{Scenes: []graveScene{}, Districts: []string{}, Partial: page.Partial, News: page.Counts.News, unowned: page.Counts.Unowned}
-	for _, one := range page.Scenes {
-		found.Scenes = append(found.Scenes, graveScene{one.ID, one.Title, one.Text, one.Location, one.AtCloudlet, one.District, one.Urgency, one.Reasons, one.Received, one.Report})
-	}
+	found := &gravest{Scenes: graveScenesOf(page), WithNews: graveScenesOf(withNews), Districts: []string{}, Partial: page.Partial, News: page.Counts.News, unowned: page.Counts.Unowned}
 	byNeed := slices.SortedFunc(maps.Keys(page.Districts), func(a, b string) int {
 		return cmp.Or(page.Districts[b].Unowned-page.Districts[a].Unowned, strings.Compare(a, b))
 	})

@@ -47,7 +47,10 @@ func kmlDescription(m marker) kml.Element { return kml.Description(html.EscapeSt
 
 // placemarkOf draws a wide event's ground as lines, which need no style to leave the map beneath in sight.
 func (s *server) placemarkOf(m marker) (kml.Element, error) {
-	placemark := kml.Placemark(kml.Name(s.titled(m.name)), kmlDescription(m), kml.ExtendedData(kml.Data("id", kml.Value(m.id))))
+	if !m.real {
+		m.name = s.titled(m.name)
+	}
+	placemark := kml.Placemark(kml.Name(m.name), kmlDescription(m), kml.ExtendedData(kml.Data("id", kml.Value(m.id))))
 	if m.at == nil {
 		return placemark, nil
 	}

@@ -20,6 +20,8 @@ type marker struct {
 	at      *ranking.Location
 	radiusM int64
 	area    []ranking.Circle
+	// real is that of a call.
+	real bool
 }
 
 // markersOf gives first a marker without a position for the ranking itself. Each of the others says how complete that is too, since a map may show one alone.
@@ -33,11 +35,11 @@ func markersOf(r *ranking.Ranking) []marker {
 	markers := []marker{whole}
 	for _, e := range r.Events {
 		remarks := fmt.Sprintf("%s, from %d reporters, disputed by %d. %s.", e.ID, e.Reporters, e.Disputed, standing)
-		markers = append(markers, marker{e.ID, fmt.Sprintf("%d. %s", e.Rank, e.Title), remarks, e.Location, e.ExtentM, e.Area})
+		markers = append(markers, marker{e.ID, fmt.Sprintf("%d. %s", e.Rank, e.Title), remarks, e.Location, e.ExtentM, e.Area, false})
 	}
 	for _, e := range r.LastKnown {
 		remarks := fmt.Sprintf("%s was number %d at %s, before its cloudlets went missing. %s.", e.ID, e.Rank, e.EndsAt.UTC().Format(time.RFC3339), standing)
-		markers = append(markers, marker{e.ID, "Last known: " + e.Title, remarks, e.Location, e.ExtentM, e.Area})
+		markers = append(markers, marker{e.ID, "Last known: " + e.Title, remarks, e.Location, e.ExtentM, e.Area, false})
 	}
 	return markers
 }
@@ -66,5 +68,8 @@ func (s *server) markerOfCall(row *calls.Row) marker {
 	if row.Provisional {
 		name += ", provisional"
 	}
-	return marker{id: row.ID, name: name, remarks: remarks, at: at, radiusM: radiusM}
+	if row.Real {
+		name += ", " + calls.NoExercise
+	}
+	return marker{id: row.ID, name: name, remarks: remarks, at: at, radiusM: radiusM, real: row.Real}
 }

@@ -18,6 +18,9 @@ import (
 // splitPatience is how long a split waits for its event's reports. Without them it is recorded, and the next step decides.
 const splitPatience = 3 * time.Second
 
+// fewestTelling is how many of the latest ranking's reports it takes to refuse a split. Those that have come since can outnumber fewer.
+const fewestTelling = 12
+
 // checkSplit refuses a split that the next step could not carry out, so that its author need not wait an epoch to learn of that.
 // It leaves to the ledger a ruling that is malformed or is a retry, and to the step one that may yet succeed.
 func (s *server) checkSplit(ctx context.Context, split rules.Ruling) error {
@@ -128,7 +131,7 @@ func (s *server) newestReportsOf(ctx context.Context, e *catalog.Event) (_ []inq
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)
 	defer cancel()
 	page, err := s.Inquire(ctx, inquiry.Query{Event: uint64(e.ID), Epoch: latest.Epoch, Revision: latest.Revision, Limit: mostReports})
-	if err != nil || len(e.Witnesses) == 0 && len(page.Missing) > 0 {
+	if err != nil || len(page.Reports) < fewestTelling || len(e.Witnesses) == 0 && len(page.Missing) > 0 {
 		return nil, false
 	}
 	for witness := range e.Witnesses {

@@ -79,7 +79,10 @@ type shownScene struct {
 	Teams    []string    `json:"teams,omitempty"`
 	Report   call.Report `json:"report,omitempty"`
 	News     bool        `json:"news"`
-	Calls    []string    `json:"calls"`
+	Real     bool        `json:"real,omitempty"`
+	// Said is there if its News is a message.
+	Said  *shownNews `json:"said,omitempty"`
+	Calls []string   `json:"calls"`
 	// Unplaced are those of its Calls that give no place, and Unread those with something that no commander has seen.
 	Unplaced   []string      `json:"unplaced,omitempty"`
 	Unread     []string      `json:"unread,omitempty"`
@@ -87,6 +90,14 @@ type shownScene struct {
 	Nearby     []nearbyScene `json:"nearby,omitempty"`
 	// Crews, in a scene by itself, are the names of the crews' tokens that could see it.
 	Crews []string `json:"crews,omitempty"`
+}
+
+// shownNews is the gravest message at a scene with a team that no commander has seen. Its urgency and its reasons are those of all such messages of that call.
+type shownNews struct {
+	Text     string    `json:"text"`
+	Received time.Time `json:"received"`
+	Urgency  int       `json:"urgency"`
+	Reasons  []string  `json:"reasons"`
 }
 
 // nearbyScene may be the same place as another. It has only its owner for a reader who may not see it.
@@ -229,19 +240,29 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	gravest, anchor := rows[0], rows[0]
-	if found.Anchor().ID != gravest.ID {
-		if anchor, err = s.anchorOf(found.Scene, reader, now); err != nil {
-			return nil, err
-		}
+	gravest := rows[0]
+	anchor, err := s.rowOf(found.Anchor(), rows, reader, now)
+	if err != nil {
+		return nil, err
 	}
 	shown := &shownScene{
-		ID: found.ID(), Title: titleOf(anchor), Text: cmp.Or(gravest.GravestText, gravest.Text), Place: anchor.Place, Producer: anchor.Home(), District: found.Anchor().District,
+		ID: found.ID(), Title: titleOf(found.Scene, anchor), Text: cmp.Or(gravest.GravestText, gravest.Text), Place: anchor.Place, Producer: anchor.Home(), District: found.Anchor().District,
 		Urgency: gravest.Urgency, Reasons: gravest.Reasons, People: gravest.People, Received: time.UnixMilli(int64(found.Oldest.Since)).UTC(),
 		State: call.Acknowledged, Report: found.Report, News: found.News,
 	}
 	if len(members) > 1 && !reader.Role.Redacted() {
 		shown.addPlights(found.Scene, gravest)
+	}
+	if err := s.markIfReal(shown, members, reader, now); err != nil {
+		return nil, err
+	}
+	if found.News {
+		told, err := s.rowOf(found.WithGravestNews(), rows, reader, now)
+		if err != nil {
+			return nil, err
+		} else if n := told.News; n != nil {
+			shown.Said = &shownNews{n.Text, n.Received, n.Plight.Urgency(), n.Plight.Reasons()}
+		}
 	}
 	if found.Open {
 		shown.State = call.Open
@@ -266,6 +287,19 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	return shown, err
 }
 
+// markIfReal goes by all of a scene's calls, since an actor's may be graver.
+func (s *server) markIfReal(shown *shownScene, members []*scene.Member, reader access.Holder, now time.Time) error {
+	if s.Ledger.RealInTheDrill() == nil {
+		return nil
+	}
+	rows, err := s.rowsOf(members, reader, now, 0)
+	if shown.Real = slices.ContainsFunc(rows, func(row calls.Row) bool { return row.Real }); shown.Real {
+		others := slices.DeleteFunc(slices.Clone(shown.Reasons), func(reason string) bool { return reason == calls.NoExercise })
+		shown.Reasons = slices.Insert(others, 0, calls.NoExercise)
+	}
+	return err
+}
+
 // addPlights has a scene say what any of its households does. Two of them may count the same people or different ones.
 func (shown *shownScene) addPlights(one *scene.Scene, gravest calls.Row) {
 	worst, counted := one.Plight()
@@ -284,22 +318,33 @@ func (shown *shownScene) addPlights(one *scene.Scene, gravest calls.Row) {
 func (s *server) rowsOf(members []*scene.Member, reader access.Holder, now time.Time, history int) ([]calls.Row, error) {
 	rows, err := s.Calls.Rows(members, history)
 	s.presentRows(reader, rows, now, history > 0)
+	isElsewhere := func(id string) bool {
+		return !slices.ContainsFunc(members, func(m *scene.Member) bool { return m.ID == id })
+	}
 	for i := range rows {
-		if reader.Role == access.Crew { // Those lead to other scenes.
-			rows[i].SameSender, rows[i].Follows = nil, ""
+		if reader.Role == access.Crew { // It learns of no other scene's calls.
+			rows[i].SameSender, rows[i].Follows = slices.DeleteFunc(rows[i].SameSender, isElsewhere), ""
 		}
 	}
 	return rows, err
 }
 
-// anchorOf returns a zero row if the scene's best placed one has just become part of another.
-func (s *server) anchorOf(one *scene.Scene, reader access.Holder, now time.Time) (calls.Row, error) {
-	rows, err := s.rowsOf([]*scene.Member{one.Anchor()}, reader, now, 0)
+// rowOf looks first among some rows that have been read. It returns a zero row for one that has just become part of another.
+func (s *server) rowOf(m *scene.Member, read []calls.Row, reader access.Holder, now time.Time) (calls.Row, error) {
+	if i := slices.IndexFunc(read, func(row calls.Row) bool { return row.ID == m.ID }); i >= 0 {
+		return read[i], nil
+	}
+	rows, err := s.rowsOf([]*scene.Member{m}, reader, now, 0)
 	return append(rows, calls.Row{})[0], err
 }
 
-func titleOf(anchor calls.Row) string {
+// titleOf gives the place, unless that may be only a landmark or a stray word, and the whole text has it and fits.
+func titleOf(one *scene.Scene, anchor calls.Row) string {
 	title := []rune(cmp.Or(anchor.Name, anchor.Text, "A call without words"))
+	at, text := one.Anchor(), []rune(anchor.Text)
+	if isOwn := at.House+at.Building != 0 && !at.Beside; !isOwn && anchor.Name != "" && len(text) <= mostTitleRunes && strings.Contains(anchor.Text, anchor.Name) {
+		title = text
+	}
 	if len(title) > mostTitleRunes {
 		return string(title[:mostTitleRunes]) + "…"
 	}
@@ -335,11 +380,11 @@ func (s *server) showNearby(found calls.FoundScene, reader access.Holder, now ti
 		}
 		var named nearbyScene
 		if isOwnScene(other, reader.Districts) && (reader.Role != access.Crew || other.Has(reader.Name)) {
-			anchor, err := s.anchorOf(other, reader, now)
+			anchor, err := s.rowOf(other.Anchor(), nil, reader, now)
 			if err != nil {
 				return nil, err
 			}
-			named = nearbyScene{ID: other.ID(), Title: titleOf(anchor)}
+			named = nearbyScene{ID: other.ID(), Title: titleOf(other, anchor)}
 			if there := other.Anchor(); here.ErrorM > 0 && there.ErrorM > 0 {
 				named.DistanceM = max(here.At.Distance(there.At), 1)
 			}

@@ -8,8 +8,18 @@ import (
 	"crest/internal/model/call"
 )
 
-// postScene decides on the calls that it names, and on no other. So it means the same however the scene has changed since its maker read it.
+// postCalls takes no filter in place of its list, so that it can close no household that its maker has not seen.
+func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
+	return s.decideOnSeveral(w, r, calls.SceneRules{SawOwners: true})
+}
+
+// postScene means the same however the scene has changed since its maker read it.
 func (s *server) postScene(w http.ResponseWriter, r *http.Request) error {
+	return s.decideOnSeveral(w, r, calls.SceneRules{})
+}
+
+// decideOnSeveral decides on the calls that a request names, and on no other.
+func (s *server) decideOnSeveral(w http.ResponseWriter, r *http.Request, rules calls.SceneRules) error {
 	var asked struct {
 		callVerdict
 		Calls   []call.Sight `json:"calls"`
@@ -29,12 +39,12 @@ func (s *server) postScene(w http.ResponseWriter, r *http.Request) error {
 	if err := checkSights(asked.Calls); err != nil {
 		return err
 	}
-	asked.says = crew != ""
+	asked.says, rules.Crew, rules.Despite = crew != "", crew, asked.Despite
 	d, at, err := s.decisionOf(r, asked.callVerdict, 0)
 	if err != nil {
 		return err
 	}
-	coverage, err := s.Calls.RuleOnScene(r.Context(), d.Reporting(asked.Report), asked.Calls, calls.SceneRules{Crew: crew, Despite: asked.Despite}, at)
+	coverage, err := s.Calls.RuleOnScene(r.Context(), d.Reporting(asked.Report), asked.Calls, rules, at)
 	if second, refused := errors.AsType[*calls.SecondTeamError](err); refused {
 		return writeJSON(w, http.StatusConflict, map[string]any{"error": err.Error(), "teams": second.Teams})
 	} else if err != nil {

@@ -204,6 +204,9 @@ func TestNoReportOfACrewsHidesAWordFromTheCommanders(t *testing.T) {
 
 	h.Call("p0", apitest.Hurry(6, apitest.AtElm(1, 12), "they left my aunt behind"))
 	h.wantScenes(token, "?show=news", "12 Elm Street [1] Boat 3 news")
+	if h.mustDecide(crew, "S-p0-1", `"report": "arrived"`); h.scene(token, "S-p0-1").Households[0].Conflict {
+		t.Error("a report on a reopened call is taken for a conflict")
+	}
 }
 
 func TestACallWithoutAPlaceGoesWithItsDevicesOther(t *testing.T) {
@@ -264,4 +267,76 @@ func TestASceneSaysTheWorstOfAllItsHouseholds(t *testing.T) {
 	if seen := h.getAs(apitest.ViewerToken, "/v1/scenes"); strings.Contains(seen, "Ana") {
 		t.Errorf("a viewer gets %s", seen)
 	}
+}
+
+func TestNewsIsListedByItsOwnGravity(t *testing.T) {
+	h, home := elmStreet(t), apitest.AtElm(4, 30)
+	home.Plight.People = 64
+	h.Call("p0", home)
+	for _, id := range []string{"S-p0-1", "S-p0-3", "S-p0-4"} {
+		h.mustDecide(token, id, sendBoat3)
+	}
+	worse := apitest.Hurry(5, apitest.AtElm(2, 12), "Ana is not breathing")
+	worse.Plight.Signs = plight.Dying
+	later := apitest.Hurry(8, worse, "hello?")
+	h.Call("p0", worse, apitest.Hurry(6, home, "thank you"), apitest.Hurry(7, apitest.AtElm(3, 20), "still here"), later)
+	h.Call("p0", apitest.Hurry(9, apitest.Hurry(0, apitest.AtElm(3, 20), ""), "we see the boat"))
+	type page struct {
+		Scenes []struct {
+			Said struct {
+				Text    string
+				Reasons []string
+			}
+		}
+		Next string
+	}
+	first := decode[page](t, h.get("/v1/scenes?show=news&limit=2"))
+	got := fmt.Sprint(first.Scenes, decode[page](t, h.get("/v1/scenes?show=news&after="+first.Next)).Scenes)
+	if want := "[{{Ana is not breathing [may be dying]}} {{we see the boat []}}] [{{thank you []}}]"; got != want {
+		t.Errorf("the news is %s, and should be %s", got, want)
+	}
+	if seen := h.getAs(apitest.ViewerToken, "/v1/scenes?show=news"); strings.Contains(seen, "Ana") {
+		t.Errorf("a viewer gets %s", seen)
+	}
+}
+
+func TestASceneQuotesWhoeverMayBeDyingHoweverLongItsRow(t *testing.T) {
+	h, home := newHub(t), apitest.AtElm(1, 12)
+	home.Plight.People = 64
+	h.Call("p0", home)
+	for seq := range uint64(60) {
+		h.Call("p0", apitest.Hurry(2+seq, home, fmt.Sprint("please hurry ", seq)))
+	}
+	worse := apitest.Hurry(62, home, "Ana is not breathing")
+	worse.Plight.Signs = plight.Dying
+	h.Call("p0", worse)
+	if got := decode[struct{ Text string }](t, h.get("/v1/scenes/S-p0-1")).Text; got != worse.Text {
+		t.Errorf("the scene quotes %q", got)
+	}
+}
+
+func TestAListOfCallsGetsNoSecondTeamWithoutAWarning(t *testing.T) {
+	h := elmStreet(t)
+	for _, step := range []struct {
+		fields, id   string
+		seen, status int
+	}{
+		{`"owner": "Boat 3"`, "C-p0-1", 1, http.StatusOK},
+		{`"owner": "Boat 4"`, "C-p0-1", 2, http.StatusOK},
+		{`"owner": "Boat 5"`, "C-p0-2", 1, http.StatusConflict},
+		{`"owner": "Boat 5", "despite": ["Boat 4"]`, "C-p0-2", 1, http.StatusOK},
+	} {
+		if w := h.do(http.MethodPost, "/v1/calls", fmt.Sprintf(`{%s, "calls": [{"id": %q, "seen": %d}]}`, step.fields, step.id, step.seen)); w.Code != step.status {
+			t.Errorf("%s for %s: %d %s", step.fields, step.id, w.Code, w.Body)
+		}
+	}
+}
+
+func TestAStrayWordOrALandmarkIsNoTitleWhereThePleaFits(t *testing.T) {
+	h, stray, behind, long := newHub(t), apitest.AtElm(1, 12), apitest.AtElm(2, 40), apitest.AtElm(3, 80)
+	stray.Text, stray.Place, stray.House = "I cannot swim, help", "swim", ""
+	behind.Text = "Trapped behind 40 Elm Street"
+	long.Text, long.Place, long.House = strings.Repeat("Please hurry. ", 6)+"We are in Hogneck", "Hogneck", ""
+	h.Call("p0", stray, behind, long)
+	h.wantScenes(token, "", "I cannot swim, help [1]; Trapped behind 40 Elm Street [2]; Hogneck [3]")
 }

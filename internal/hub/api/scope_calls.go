@@ -31,6 +31,10 @@ func (s *server) narrowCall(row *calls.Row, own access.Districts) {
 	row.History = slices.DeleteFunc(row.History, func(p calls.Past) bool { return slices.ContainsFunc(foreign, isMessageOf(p)) })
 	s.Calls.SumUp(row, func(m *calls.Message) bool { return !slices.ContainsFunc(foreign, isMessageOf(calls.Past{Message: m})) })
 	row.LatestText, row.GravestText, row.Contact = "", "", ""
+	isQuoted := func(p calls.Past) bool { return p.Text == row.News.Text }
+	if row.News != nil && !slices.ContainsFunc(kept, isQuoted) {
+		row.News = nil
+	}
 	for _, p := range slices.Backward(kept) {
 		if p.Replaced {
 			continue

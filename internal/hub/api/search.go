@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/text/language"
@@ -55,38 +56,72 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		return nil, fail(http.StatusBadRequest, "give a name or a place of at most %d bytes, as in /v1/search?q=Pelican+Bridge", maxSearchBytes)
 	}
 	known, rules := s.Ledger.Catalog()
-	wanted, describer, overlay, latest := newSought(text, known, rules, redacted(r)), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
+	wanted, latest := newSought(text, known, rules, redacted(r)), s.Ledger.Latest()
 	events, homeOf := []found{}, s.Ledger.Homes()
-	for i, e := range known.Known(maxSearched) {
-		if overlay.Shown(e.ID) != e.ID {
+	for _, e := range s.searchableIn(known, rules, redacted(r)) {
+		f := e.found
+		if f.By = wanted.fits(&f, e.names, e.former); f.By == "" {
 			continue
 		}
-		f := found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}
-		f.Description, _ = describer.Describe(e.ID)
 		if f.District = homeOf(f.ID); !holderOf(r).Districts.Cover(f.District) {
-			continue
-		}
-		former := describer.Former(e.ID)
-		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
-		if redacted(r) {
-			f.Description, e.Names = s.redactDescription(f.Description), nil
-			for i := range former {
-				former[i] = s.redactDescription(former[i])
-			}
-		}
-		if f.By = wanted.fits(&f, e.Names, former); f.By == "" {
 			continue
 		}
 		if latest != nil {
 			if ranked, rankIn := latest.Find(f.ID); ranked != nil {
 				f.Rank, f.RankIn = ranked.Rank, rankIn
 			}
-			f.Closed = s.closedBy(known, e.ID, latest)
+			f.Closed = s.closedBy(known, e.id, latest)
 		}
 		events = append(events, f)
 	}
 	slices.SortStableFunc(events, func(a, b found) int { return slices.Compare(a.order(), b.order()) })
 	return map[string]any{"events": events[:min(len(events), maxFound)], "total": len(events)}, nil
+}
+
+// searchable is an event with all that it may be found by.
+type searchable struct {
+	found
+	id     catalog.ID
+	names  []catalog.Name
+	former []ranking.Description
+}
+
+// keptSearchables has those of one catalog, by whether they are redacted. Describing them is nearly all the work of a search.
+type keptSearchables struct {
+	known  *catalog.Catalog
+	rules  *rules.Rules
+	events map[bool]func() []searchable
+}
+
+func (s *server) searchableIn(known *catalog.Catalog, inForce *rules.Rules, redacted bool) []searchable {
+	kept := s.searchables.Load()
+	if kept == nil || kept.known != known || kept.rules != inForce {
+		kept = &keptSearchables{known, inForce, map[bool]func() []searchable{}}
+		for _, redacted := range []bool{false, true} {
+			kept.events[redacted] = sync.OnceValue(func() []searchable { return s.describeAll(known, inForce, redacted) })
+		}
+		s.searchables.Store(kept)
+	}
+	return kept.events[redacted]()
+}
+
+func (s *server) describeAll(known *catalog.Catalog, inForce *rules.Rules, redacted bool) (all []searchable) {
+	describer, overlay := known.Describer(inForce), known.Overlay()
+	for i, e := range known.Known(maxSearched) {
+		if overlay.Shown(e.ID) != e.ID {
+			continue
+		}
+		one := searchable{found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}, e.ID, e.Names, describer.Former(e.ID)}
+		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
+		if one.Description, _ = describer.Describe(e.ID); redacted {
+			one.Description, one.names = s.redactDescription(one.Description), nil
+			for i, d := range one.former {
+				one.former[i] = s.redactDescription(d)
+			}
+		}
+		all = append(all, one)
+	}
+	return all
 }
 
 func (s *server) closedBy(known *catalog.Catalog, id catalog.ID, latest *ranking.Ranking) rules.Action {
@@ -119,10 +154,25 @@ func (f *found) order() []int64 {
 type sought struct {
 	// ids are those among its words, as they go by after every merge.
 	ids   []string
-	words []*search.Pattern
+	words []soughtWord
 	read  feature.Features
 	// at is the position that the words give, or nil.
 	at *geo.Point
+}
+
+type soughtWord struct {
+	lower   string
+	pattern *search.Pattern
+}
+
+// isIn ignores capitals and accents. Its pattern is many times slower than a comparison of bytes, which will do for most texts.
+func (w soughtWord) isIn(text string) bool {
+	isSpecial := func(r rune) bool { return r < ' ' || r > '~' }
+	if !strings.ContainsFunc(w.lower, isSpecial) && !strings.ContainsFunc(text, isSpecial) {
+		return strings.Contains(strings.ToLower(text), w.lower)
+	}
+	at, _ := w.pattern.IndexString(text)
+	return at >= 0
 }
 
 func newSought(text string, known *catalog.Catalog, r *rules.Rules, forViewer bool) *sought {
@@ -147,7 +197,7 @@ func newSought(text string, known *catalog.Catalog, r *rules.Rules, forViewer bo
 	}
 	matcher := search.New(language.Und, search.Loose)
 	for _, word := range strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
-		s.words = append(s.words, matcher.CompileString(word))
+		s.words = append(s.words, soughtWord{strings.ToLower(word), matcher.CompileString(word)})
 	}
 	return s
 }
@@ -161,11 +211,10 @@ func (s *sought) fits(f *found, names []catalog.Name, former []ranking.Descripti
 		return "name"
 	}
 	var texts []string
-	for _, d := range append(former, f.Description) {
+	for _, d := range append(slices.Clip(former), f.Description) {
 		texts = slices.Concat(texts, []string{d.Title, d.Place}, d.Names, d.Kinds)
 	}
-	shown := strings.Join(texts, " ")
-	lacks := func(word *search.Pattern) bool { at, _ := word.IndexString(shown); return at < 0 }
+	lacks := func(word soughtWord) bool { return !slices.ContainsFunc(texts, word.isIn) }
 	named := func(p *feature.Phrase) bool {
 		return slices.ContainsFunc(names, func(n catalog.Name) bool { return len(p.Names) > 0 && n.Key == p.Names[0] })
 	}

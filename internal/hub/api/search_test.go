@@ -34,3 +34,17 @@ func TestASearchFindsAnEventByWhatItWasBeforeRulings(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchIgnoresAccentsAndFollowsEachNewCatalog(t *testing.T) {
+	h := serveHub(t, apitest.New(t, 5))
+	for after, name := range []string{"Puente Águila", "Puente Aguila", "Heron Market"} {
+		e := h.Next(int64(after), 0)
+		e.State.Catalog.Events = []catalog.Event{{ID: 1, Kind: "fire", Called: name}}
+		h.Publish(e)
+		for _, text := range []string{"AGUILA", "águil"} {
+			if got := decode[struct{ Total int }](t, h.get("/v1/search?q="+url.QueryEscape(text))).Total; (got == 1) != (name != "Heron Market") {
+				t.Errorf("%q finds %d events beside %q", text, got, name)
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 
 	"crest/internal/base/durable"
@@ -20,6 +21,8 @@ type Archive struct {
 	file    io.ReaderAt
 	offsets map[sealed.File]int64
 	folder  sealed.Folder
+	// held has the members that Hold has opened.
+	held map[sealed.File]*os.File
 }
 
 // Open finds the members of a backup, without checking them.
@@ -55,6 +58,9 @@ func damaged(cause error) error {
 }
 
 func (a *Archive) open(f sealed.File) io.Reader {
+	if held := a.held[f]; held != nil {
+		return io.NewSectionReader(held, 0, f.Size)
+	}
 	if a.file == nil {
 		return io.NewSectionReader(memberFile(a.folder.Path(f)), 0, f.Size)
 	}

@@ -32,6 +32,21 @@ func OpenFile(file *os.File) (*Archive, error) {
 	return &Archive{manifest: m, folder: membersBeside(path)}, err
 }
 
+// Hold opens a folder's members now, for a process that is about to lose the right to. Whoever reads a member meets its error.
+func (a *Archive) Hold() (release func()) {
+	a.held = map[sealed.File]*os.File{}
+	for _, f := range a.members() {
+		if a.file == nil && a.held[f] == nil {
+			a.held[f], _ = os.Open(a.folder.Path(f))
+		}
+	}
+	return func() {
+		for _, file := range a.held {
+			file.Close()
+		}
+	}
+}
+
 func readsAt(file io.ReaderAt, start []byte) bool {
 	_, err := file.ReadAt(start, 0)
 	return err == nil

@@ -1,5 +1,3 @@
-// Package board serves the commanders' live page. The page is the same for
-// everyone and holds no data: it reads the API with its viewer's token.
 package board
 
 import (

@@ -173,3 +173,44 @@ func TestAWallHasRoomForTheGravestAndAll25(t *testing.T) {
 	b.screenshot("wall.png")
 	b.until("$('.event:nth-child(25)').getBoundingClientRect().bottom <= innerHeight && $('.event:nth-child(13)').getBoundingClientRect().bottom <= innerHeight")
 }
+
+func TestLiveQuotesGraveNewsFromASceneWithATeamAndSoundsForIt(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	for n := range 11 {
+		h.Call("p20", house(1+n, h.Now(), plight.Plight{Signs: plight.AllSigns, People: int32(10 + n)}))
+	}
+	for n := 1; n <= 5; n++ {
+		region{&apitest.Region{Hub: h}}.post(t, fmt.Sprint("/v1/calls/C-p20-", n), `{"state": "acknowledged", "owner": "Boat 3"}`)
+	}
+	say := func(seq uint64, number int, text string, signs plight.Signs) {
+		word := apitest.Hurry(seq, house(number, h.Now(), plight.Plight{}), text)
+		word.Received, word.Plight.Signs = h.Now().Add(time.Duration(seq)*time.Millisecond), signs
+		h.Call("p20", word)
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.sees("#gravest", "6 scenes that nobody has")
+	for n := 2; n <= 5; n++ {
+		say(uint64(20+n), n, "Thank you", 0)
+	}
+	b.sees("#gravest", "4 with a team have news", "Thank you")
+	b.until("$('#sound').innerText !== 'Silence'")
+
+	// It is the least urgent scene of all, and its last word is not its gravest.
+	say(30, 1, "She is not <b>breathing</b>", plight.Dying)
+	say(31, 1, "Hello?", 0)
+	b.sees("#gravest-news li.ringing:first-child", "Boat 3", "1 Elm Street", "She is not <b>breathing</b>", "may be dying")
+	b.until("$('.event:nth-child(3)').getBoundingClientRect().bottom <= innerHeight")
+	b.screenshot("news.png")
+	b.click("#gravest-news button", "Read")
+	b.click(".households button", "Acknowledge")
+	b.until("$('#sound').innerText !== 'Silence'")
+
+	say(32, 1, "Now he is not breathing", plight.Dying)
+	b.sees("#sound", "Silence")
+	b.click("nav a", "Live")
+	b.sees("#gravest-news li.ringing", "Now he is not breathing")
+	b.do(chromedp.EmulateViewport(390, 844))
+	b.until("innerWidth === 390 && document.documentElement.scrollWidth <= innerWidth")
+	b.screenshot("news-phone.png")
+}

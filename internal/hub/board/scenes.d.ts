@@ -5,6 +5,7 @@ interface CallDecision { report?: CrewReport; undo?: boolean; only_note?: boolea
 interface SceneCounts { scenes: number; unowned: number; news: number; calls: number; waiting_since?: string; gravest?: string; urgency?: number }
 interface CrewStatus { name: string; hub: string; hubs: Record<string, string> | null; fresh: boolean; provisional?: boolean; drill?: boolean }
 interface ScenesPage { scenes: Scene[]; counts: SceneCounts; districts?: Record<string, SceneCounts>; next?: string; partial?: boolean; crew?: CrewStatus }
+interface Said { text: string; received: string; urgency: number; reasons: string[] }
 interface Coverage { covered: string[]; spared: string[]; changed: number; undo: number; mirrored?: boolean }
 
 interface Scene {
@@ -26,6 +27,7 @@ interface Scene {
   teams?: string[];
   report?: CrewReport;
   news: boolean;
+  said?: Said;
   calls: string[];
   unplaced?: string[];
   unread?: string[];

@@ -96,5 +96,5 @@ func TestAPrintHasEveryPageOfTheCalls(t *testing.T) {
 	b.sees("#view", "1 acknowledged")
 	b.until("!addEventListener('beforeprint', () => (window.onPaper = ['.call', '.call.acknowledged'].map((s) => document.querySelectorAll('#view ' + s).length).join()))")
 	b.keep("calls.pdf", run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
-	b.until("window.onPaper === '210,1' && document.querySelectorAll('#view .call').length === 100")
+	b.until("window.onPaper === '210,1' && document.querySelectorAll('#view .call').length === 50")
 }

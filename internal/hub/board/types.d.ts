@@ -52,8 +52,8 @@ interface Backlog { epochs: number; cloudlets: { id: string; reports: number; mi
 interface Limited { id: string; reports: number }
 interface Lateness { epoch: number; ends_at: string; change: number; announced_at: string; shown_live: boolean }
 interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
-interface GraveScene { id: string; title: string; text: string; location: Position | null; at_cloudlet?: boolean; district?: string; urgency: number; reasons: string[]; received: string; report?: string }
-interface Gravest { scenes: GraveScene[]; districts: string[]; unowned: number; news: number; partial: boolean; district?: string }
+interface GraveScene { id: string; title: string; text?: string; location: Position | null; at_cloudlet?: boolean; district?: string; urgency: number; reasons: string[]; received: string; report?: string; owner?: string; teams?: string[]; said?: Said }
+interface Gravest { scenes: GraveScene[]; with_news: GraveScene[]; districts: string[]; unowned: number; news: number; partial: boolean; district?: string }
 interface Turnover { opened: number; closed: number; partial?: boolean }
 interface LateEvents { events: LateEvent[]; total: number }
 interface WhyNot { reason: string; into?: string; ruling?: number; action?: string; by?: string; cloudlets?: string[]; last_score?: number }

@@ -14,21 +14,35 @@ func (x index) isUnread(r *row) bool {
 	if r.State() != call.Open || len(r.Decisions) == 0 {
 		return r.State() == call.Open
 	}
-	var commanders []uint64
-	for _, d := range slices.Backward(x.decisionsOn(r)) {
+	made := x.decisionsOn(r)
+	for _, d := range slices.Backward(made) {
 		if d.Report == "" {
-			commanders = append(commanders, d.key)
-		} else if d.Report == call.NobodyFound && commanders == nil {
+			break
+		} else if d.Report == call.NobodyFound {
 			return true
 		}
 	}
-	return !x.isSeenBy(r, commanders...)
+	return !x.isSeenBy(r, commandersOf(made)...)
+}
+
+// commandersOf returns the keys of the decisions that are no crew's.
+func commandersOf(made []storedDecision) (keys []uint64) {
+	for _, d := range made {
+		if d.Report == "" {
+			keys = append(keys, d.key)
+		}
+	}
+	return keys
+}
+
+func isNamedBy(m *scene.Message, decisionKeys []uint64) bool {
+	return slices.ContainsFunc(m.Marks, func(mark scene.Mark) bool { return slices.Contains(decisionKeys, mark.Key) })
 }
 
 // isSeenBy reports whether each of a row's messages is named by one of some decisions.
 func (x index) isSeenBy(r *row, decisionKeys ...uint64) bool {
 	for it := range x.items(r, true) {
-		if !slices.ContainsFunc(x.storedMessage(it.Key).Marks, func(mark scene.Mark) bool { return slices.Contains(decisionKeys, mark.Key) }) {
+		if !isNamedBy(&x.storedMessage(it.Key).Message, decisionKeys) {
 			return false
 		}
 	}

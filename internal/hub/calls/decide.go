@@ -315,8 +315,10 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
-	if d.Report == call.Rescued && x.isUnread(r) { // Every word of a caller's must reach a commander.
-		state = ""
+	if d.Report == call.Rescued { // Every word of a caller's must reach a commander, and so must a conflict.
+		if _, isDisputed := x.dispute(r); isDisputed || x.isUnread(r) {
+			state = ""
+		}
 	}
 	like := call.Cover{State: cmp.Or(state, r.State())}
 	like.Intent = intentOf(d, r.State(), like.State)

@@ -253,6 +253,19 @@ func (g *grouping) orderAt(now time.Time, isLaterPage bool) []ranked {
 	return order
 }
 
+// byNews returns the scenes of an order that have news, by the rank of that news.
+func byNews(order []ranked) (found []ranked) {
+	for i := range order {
+		if order[i].hasNews {
+			s, m := order[i], order[i].WithGravestNews()
+			s.Rank = m.News.Rank(m.Row)
+			found = append(found, s)
+		}
+	}
+	slices.SortFunc(found, compareRanks)
+	return found
+}
+
 // memberOf returns nil for a row that is in no scene.
 func (x index) memberOf(number uint64, h *homes) *scene.Member {
 	first := x.storedMessage(number)
@@ -263,12 +276,18 @@ func (x index) memberOf(number uint64, h *homes) *scene.Member {
 	q := &quoter{index: x, read: map[uint64]*message{number: first}}
 	m := placedMember(r, q, h)
 	m.Points, m.Last = r.listing.Points, r.line() == floodLine || r.line() == handledLine
-	m.Open, m.Unread = r.State() == call.Open, x.isUnread(r) || q.isDisputed(r)
+	rivals, isDisputed := x.dispute(r)
+	m.Open, m.Unread = r.State() == call.Open, isDisputed || x.isUnread(r)
 	if !r.allClear() {
 		m.Plight = r.Plight
 	}
 	made := x.decisionsOn(r)
-	m.Owner, _ = chargeOf(made)
+	if m.Owner, _ = chargeOf(made); m.Unread {
+		m.News = q.newsOf(r, made).summary()
+	}
+	if m.Owner != "" {
+		m.Rivals = rivals
+	}
 	if i := x.standingReport(r, made); i >= 0 {
 		m.Report, m.Reported = made[i].Report, r.Decisions[i].Order
 	}

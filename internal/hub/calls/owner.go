@@ -85,13 +85,18 @@ func (x index) lastArrival(r *row) (last uint64) {
 	return last
 }
 
-// isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
-func (q *quoter) isDisputed(r *row) bool {
+// dispute reports whether a row has decisions from both sides of a cut that someone must look at. Its rivals are the teams that those have sent.
+func (x index) dispute(r *row) (rivals []string, isDisputed bool) {
 	differ := func(a, b *string) bool { return a != nil && b != nil && *a != *b }
-	return scene.Disputed(q.marksOn(r), func(one, other uint64) bool {
-		a, b := q.storedDecision(one), q.storedDecision(other)
+	isCrews := func(key uint64) bool { return x.storedDecision(key).Report != "" }
+	isDisputed = scene.Disputed(x.marksOn(r), isCrews, func(one, other uint64) bool {
+		a, b := x.storedDecision(one), x.storedDecision(other)
+		if differ(a.Owner, b.Owner) && *a.Owner != "" && *b.Owner != "" {
+			rivals = append(rivals, *a.Owner, *b.Owner)
+		}
 		return differ(a.Owner, b.Owner) || differ(a.Ticket, b.Ticket)
 	})
+	return rivals, isDisputed
 }
 
 // marksOn returns one mark of each decision on a row. Most rows have them all on their first message.

@@ -43,6 +43,8 @@ type Row struct {
 	Cleared  int  `json:"cleared"`
 	AllClear bool `json:"all_clear"`
 	Flood    bool `json:"flood"`
+	// Real, in a drill, means that its sender has no part in the exercise.
+	Real bool `json:"real,omitempty"`
 	// Urgency orders the rows for triage, and Reasons say what makes it so high. Weigh sets them.
 	Urgency int      `json:"urgency"`
 	Reasons []string `json:"reasons"`
@@ -68,6 +70,8 @@ type Row struct {
 	LatestText string `json:"latest_text"`
 	// GravestText, in a row of a scene, is that of its gravest message, unless that is Text.
 	GravestText string `json:"-"`
+	// News, in a row of a scene, is nil unless it has a message that no commander has seen.
+	News *News `json:"-"`
 	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
 	SameSender []string `json:"same_sender,omitempty"`
 	// Follows, in a row that began without a call, is the row of the call that its device had made.
@@ -226,7 +230,7 @@ func (x index) present(r *row, through, limit int) Row {
 	for i, d := range made {
 		shown.Decisions = append(shown.Decisions, d.shown(r.Decisions[i].State))
 	}
-	shown.Conflict = q.isDisputed(r)
+	_, shown.Conflict = x.dispute(r)
 	shown.Owner, shown.Ticket = chargeOf(made)
 	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
 		shown.LatestText = q.quote(r.Latest).Text

@@ -35,8 +35,6 @@ type patientDisk struct {
 	serving atomic.Bool
 	// refusedAt is when a write last found the disk full.
 	refusedAt atomic.Pointer[time.Time]
-	// hasFailed is set by the store's first error in the background.
-	hasFailed atomic.Bool
 	// waiting counts the tables that are held back.
 	waiting atomic.Int32
 	warning rate.Sometimes
@@ -44,9 +42,6 @@ type patientDisk struct {
 
 func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	isTable := strings.HasSuffix(name, ".sst")
-	if isTable && d.hasFailed.Load() { // Pebble tries a table again at once, and for ever.
-		time.Sleep(roomCheck)
-	}
 	if isTable && d.serving.Load() && !d.awaitRoom() {
 		return nil, errNoRoom
 	}

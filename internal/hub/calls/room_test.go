@@ -87,6 +87,28 @@ func TestAStoreThatCannotWriteItsTablesDoesNotSpin(t *testing.T) {
 	_ = db.Close() // It has failed.
 }
 
+// A flush of nothing writes no table, but only the manifest.
+func TestAStoreThatCannotSyncItsManifestDoesNotSpin(t *testing.T) {
+	var full atomic.Bool
+	var tries atomic.Int64
+	db := check(openStoreOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") && full.Load() {
+			tries.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "index"))
+	full.Store(true)
+	began := time.Now()
+	for check(db.AsyncFlush()); tries.Load() < 5; {
+		time.Sleep(time.Millisecond)
+	}
+	if took := time.Since(began); took < 3*roomCheck {
+		t.Error("it has tried five times in", took)
+	}
+	_ = db.Close() // It has failed.
+}
+
 func TestAWriterThatOutrunsItsDiskDoesNotFillTheMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := check(openStoreOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {

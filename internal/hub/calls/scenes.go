@@ -32,7 +32,7 @@ func (e *SecondTeamError) Error() string {
 // Show chooses scenes by whether they have a team.
 type Show string
 
-// WithNews is for those that have a team, and that a commander must look at again.
+// WithNews is for those that have a team, and that a commander must look at again. They are listed by the gravity of that news.
 const (
 	AllScenes Show = ""
 	Unowned   Show = "unowned"
@@ -61,6 +61,8 @@ type SceneCounts struct {
 	WaitingSince time.Time `json:"waiting_since,omitzero"`
 	Gravest      string    `json:"gravest,omitempty"`
 	Urgency      int       `json:"urgency,omitempty"`
+	// Trace changes when a scene that nobody has grows more urgent, or one with a team has other news.
+	Trace uint64 `json:"-"`
 
 	gravest *ranked
 	since   uint64
@@ -119,7 +121,7 @@ func (q *SceneQuery) keeper() func(*ranked) bool {
 	}
 	return func(s *ranked) bool {
 		switch {
-		case q.Show == Unowned && s.hasTeam, q.Show == Owned && !s.hasTeam, q.Show == WithNews && !s.hasNews:
+		case q.Show == Unowned && s.hasTeam, q.Show == Owned && !s.hasTeam:
 			return false
 		case q.Team != "" && (!s.hasTeam || !s.Has(q.Team)):
 			return false
@@ -138,6 +140,9 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 		return r.withScenes(x, func(g *grouping) error {
 			page = ScenePage{Now: b.began, Partial: x.storedHead().Counts.Partial || g.isPartial}
 			order, keeps := g.orderAt(b.began, q.After != ""), q.keeper()
+			if q.Show == WithNews {
+				order = byNews(order)
+			}
 			first, _ := slices.BinarySearchFunc(order, ranked{Rank: b.from}, compareRanks)
 			for i := first; i < len(order) && page.Next == ""; i++ {
 				if s := &order[i]; !keeps(s) {
@@ -177,7 +182,9 @@ func (g *grouping) counts(own access.Districts) (sum SceneCounts, byDistrict map
 			}
 			one := SceneCounts{Scenes: 1, News: oneIf(s.hasNews), Calls: int(s.calls)}
 			if !s.hasTeam {
-				one.Unowned, one.gravest, one.since = 1, s, s.Since
+				one.Unowned, one.gravest, one.since, one.Trace = 1, s, s.Since, uint64(s.Urgency)
+			} else if s.hasNews {
+				one.Trace = s.WithGravestNews().News.At
 			}
 			tally.add(&one)
 		}
@@ -197,6 +204,7 @@ func (g *grouping) counts(own access.Districts) (sum SceneCounts, byDistrict map
 
 func (c *SceneCounts) add(other *SceneCounts) {
 	c.Scenes, c.Unowned, c.News, c.Calls = c.Scenes+other.Scenes, c.Unowned+other.Unowned, c.News+other.News, c.Calls+other.Calls
+	c.Trace += other.Trace
 	switch {
 	case other.gravest == nil:
 	case c.gravest == nil:
@@ -209,7 +217,7 @@ func (c *SceneCounts) add(other *SceneCounts) {
 }
 
 func (c *SceneCounts) shown() SceneCounts {
-	shown := SceneCounts{Scenes: c.Scenes, Unowned: c.Unowned, News: c.News, Calls: c.Calls}
+	shown := SceneCounts{Scenes: c.Scenes, Unowned: c.Unowned, News: c.News, Calls: c.Calls, Trace: c.Trace}
 	if c.gravest != nil {
 		shown.WaitingSince, shown.Gravest, shown.Urgency = time.UnixMilli(int64(c.since)).UTC(), c.gravest.ID(), c.gravest.Urgency
 	}
@@ -252,7 +260,10 @@ func (r *Register) Rows(members []*scene.Member, history int) (rows []Row, _ err
 		for _, m := range members {
 			if found := x.row(m.Row); found != nil {
 				shown := x.present(found, math.MaxInt, history)
-				shown.GravestText = x.gravestText(found)
+				q := &quoter{index: x, read: map[uint64]*message{}}
+				if shown.GravestText = q.gravestText(found); m.Unread {
+					shown.News = q.newsOf(found, x.decisionsOn(found))
+				}
 				rows = append(rows, shown)
 			}
 		}
@@ -261,26 +272,25 @@ func (r *Register) Rows(members []*scene.Member, history int) (rows []Row, _ err
 	return rows, err
 }
 
-// gravestText returns "" unless a later message of a short row is graver than its head.
-func (x index) gravestText(r *row) (text string) {
-	if r.Items == 1 || r.Items > fewItems {
-		return ""
-	}
-	most := x.storedMessage(r.Head).Plight.Urgency()
-	for it := range x.items(r, false) {
-		if m := x.storedMessage(it.Key); it.Weighs && it.Speaks && m.Plight.Urgency() > most {
-			text, most = m.Text, m.Plight.Urgency()
-		}
-	}
-	return text
-}
-
 // SceneRules say who may decide on a scene's calls, beside what holds for any decision.
 type SceneRules struct {
 	// Crew, unless "", makes the decision. It must have each call, or the scene of a call that nobody has.
 	Crew string
 	// Despite are the other teams that the maker of an assignment knows of.
 	Despite []string
+	// SawOwners counts the owners of the rows themselves among those. A row whose owner its maker has not seen is spared anyway.
+	SawOwners bool
+}
+
+func (rules SceneRules) known(x index, rows []call.Sight) []string {
+	teams := slices.Clone(rules.Despite)
+	for _, seen := range rows {
+		if named := x.rowByID(hashOf(seen.ID)); named != nil && rules.SawOwners {
+			owner, _ := chargeOf(x.decisionsOn(named))
+			teams = append(teams, owner)
+		}
+	}
+	return slices.Compact(teams)
 }
 
 // RuleOnScene is RuleOnAll. Its error may also be ErrNotCrews or a SecondTeamError.
@@ -292,7 +302,7 @@ func (r *Register) RuleOnScene(ctx context.Context, d call.Decision, rows []call
 		}
 		return r.withScenes(x, func(g *grouping) error {
 			if assigns {
-				return g.checkTeams(x, rows, append(slices.Clip(rules.Despite), *d.Owner))
+				return g.checkTeams(x, rows, append(rules.known(x, rows), *d.Owner))
 			}
 			return g.checkCrew(x, rows, rules.Crew)
 		})

@@ -89,7 +89,7 @@ func (s *sorter) take(e *call.Entry) {
 			cursor = s.cursor(d.Producer)
 			s.memo.cursors[d.Producer] = cursor
 		}
-		if cursor.Advance(&d.Batch); e.Format <= format6 || d.Plain {
+		if cursor.Advance(&d.Batch); e.Format < call.Format || d.Plain {
 			cursor.Earlier = d.Through.Seq
 		}
 		s.setCursor(d.Producer, cursor, e)

@@ -86,8 +86,10 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	health, fail := context.WithCancelCause(context.Background())
 	failUnlessFull := func(err error) {
 		if !disk.waitsOut(err) {
-			disk.hasFailed.Store(true)
 			fail(err)
+		}
+		if health.Err() != nil { // Pebble tries again at once, and for ever.
+			time.Sleep(roomCheck)
 		}
 	}
 	cache := pebble.NewCache(cacheBytes)

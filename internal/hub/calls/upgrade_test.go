@@ -137,6 +137,17 @@ func TestTheRowsAndDecisionsOfFormats6And7Stand(t *testing.T) {
 	}
 }
 
+// Each release's reader has missed pleas that this one finds.
+func TestACloudletLooksBackOverWhatAnyEarlierReleaseHasRead(t *testing.T) {
+	for format, earlier := range map[int]uint64{format6: 9, format6 + 1: 9, call.Format: 0} {
+		x := newDraftIndex(newDesk(t).db)
+		x.take(&call.Entry{Format: format, Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Through: call.Mark{Seq: 9}}}}})
+		if got := x.cursor("p1").Earlier; got != earlier {
+			t.Errorf("after an entry of format %d, it looks back from %d", format, got)
+		}
+	}
+}
+
 // A hub that lags may store an old entry only after its upgrade, and must still seal the same files as the others.
 func TestAnOldEntryIsStoredAgainInTheSameBytes(t *testing.T) {
 	file := check(os.Open("testdata/format7.json.gz"))

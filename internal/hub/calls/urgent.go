@@ -65,6 +65,9 @@ func (r *row) points() int {
 	return r.Plight.Urgency()
 }
 
+// NoExercise is the first reason of a Real row.
+const NoExercise = "REAL, not part of the exercise"
+
 // Weigh sets a row's Urgency and its Reasons, as they are now.
 func (row *Row) Weigh(now time.Time) {
 	const longWait = 30 * time.Minute
@@ -76,6 +79,9 @@ func (row *Row) Weigh(now time.Time) {
 		row.Reasons = []string{"said to be over"}
 	} else if now.Sub(row.Received) >= longWait && row.State != lineStates[closedLine] {
 		row.Reasons = append(row.Reasons, "long wait")
+	}
+	if row.Real {
+		row.Reasons = slices.Insert(row.Reasons, 0, NoExercise)
 	}
 }
 

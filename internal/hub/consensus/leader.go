@@ -17,6 +17,7 @@ import (
 
 var (
 	errNoLeader = errors.New("no hub leads just now; try again in a few seconds, or at another hub")
+	errReplaced = errors.New("another hub took the lead before the last one answered; try again")
 	errUnstored = errors.New("the other hubs answer, but have not stored it yet; one may be catching up")
 )
 
@@ -49,11 +50,29 @@ func (n *Node) propose(entry []byte) error {
 		_, err := n.commitInTime(entry)
 		return err
 	}
-	index, err := proposal.Call(ctx, n.Network, leader, entry)
+	index, err := n.forward(ctx, leader, entry)
 	if err != nil {
 		return err
 	}
 	return n.machine.await(ctx, index)
+}
+
+// forward gives up once another hub leads, since one that is frozen or cut off closes no connection.
+func (n *Node) forward(ctx context.Context, leader string, entry []byte) (uint64, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		for sleep.For(ctx, leaderTimeout/10) {
+			if now := n.leader(); now != "" && now != leader {
+				end(errReplaced)
+			}
+		}
+	}()
+	index, err := proposal.Call(ctx, n.Network, leader, entry)
+	if err != nil && errors.Is(context.Cause(ctx), errReplaced) {
+		err = errReplaced
+	}
+	return index, err
 }
 
 // commit appends an entry at the leader, and returns its index once it is applied.

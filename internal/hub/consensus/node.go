@@ -1,9 +1,3 @@
-// Package consensus replicates a ledger over several hubs with Raft, and tells
-// each hub when it leads and how fresh it is.
-//
-// Raft trusts the disk, so a Node checks the disk against the hub's witness
-// first, and keeps a hub that has lost anything out of elections until it has
-// caught up. journal/lost-hub-disks.md gives the argument.
 package consensus
 
 import (

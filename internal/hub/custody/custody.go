@@ -1,18 +1,3 @@
-// Package custody lets the leading hub choose which cloudlet counts reports that were carried by hand.
-//
-// A copy counts only while the rules give its run to its carrier, and the first cloudlet then leaves the run
-// out. So no choice made here can count a report twice. The choices only see to it that each counts at all:
-//
-//  1. Every link gets one question, which its cloudlet answers when it holds copies.
-//  2. The first cloudlet is asked whether it has those reports. It counts them if it has, and is in the rankings.
-//  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
-//  4. They go back as soon as the first cloudlet shows that it has them. Rankings leave that cloudlet out until then.
-//  5. A sender's messages count as one only within one log. So the hub passes copies on to the first cloudlet if
-//     that has lost them, and else to the carrier that has the most. Whoever counts them goes on until they have
-//     arrived, and no ranking is complete meanwhile.
-//  6. Reports that have counted keep their age when they come back to a cloudlet that had lost them.
-//
-// decide.go makes the choices, and does no I/O. gather.go passes copies on.
 package custody
 
 import (

@@ -1,5 +1,3 @@
-// Package desk does a hub's work at a node that is cut off. Desk is that work, and Front serves it under /local/.
-// Minority opens a Desk at a hub that has lost the others, and sends its decisions home afterwards.
 package desk
 
 import (

@@ -1,5 +1,3 @@
-// Package fleetclock keeps the time that the whole fleet goes by. Clock is that time, Watch reports
-// jumps of the wall clock, and Poll asks the cloudlets before a hub that has booted trusts its own.
 package fleetclock
 
 import (

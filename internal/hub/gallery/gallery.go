@@ -1,19 +1,3 @@
-// Package gallery fetches a few previews and sample texts for each ranked
-// event from the cloudlets, and serves them.
-//
-// What was fetched goes into the ledger with its report, as an item, and the
-// ledger derives which event of a ranking an item shows under (show.go). Only
-// the photos' bytes are kept here, in files named by their hashes. A hub that
-// lacks some gets them from another hub, or from the cloudlet again.
-//
-// At the leading hub a plan, which does no I/O, runs one search for each event.
-// A holder is a cloudlet with reports of an event. Holders list their photos after
-// each count (stock.go), and are asked for texts and about past rankings (ask.go).
-// A district's rows are searched for only while someone looks (looks.go).
-// An item shows in a ranking once its holder has confirmed that it still counts (confirm.go).
-// The plan picks among the listed photos (pick.go), and fetches each pick in a transfer
-// (transfer.go). The Gallery carries out the plan's orders, each in a goroutine of
-// its own, so no cloudlet can hold up another.
 package gallery
 
 import (

@@ -15,7 +15,8 @@ import (
 	"crest/internal/step/feature"
 )
 
-// catchUpWait is how long a hub waits for a preview that another may just have listed.
+// catchUpWait is how long a hub waits for the bytes of a preview that another has just listed.
+// It does not wait for an unlisted one, since the API looks again once it is level with the leader.
 const catchUpWait = time.Second
 
 // Sample is an excerpt of a report, who sent it, and when. All but Text may be unknown.
@@ -258,7 +259,7 @@ func (g *Gallery) await(photoID string, ready func(*ledger.Item) bool) (*ledger.
 		if item == nil && len(g.ledger.ItemsOf(id)) > 0 {
 			return nil, ErrMuted
 		}
-		if !g.shared || time.Now().After(deadline) || !sleep.For(g.ctx, catchUpWait/50) {
+		if item == nil || !g.shared || time.Now().After(deadline) || !sleep.For(g.ctx, catchUpWait/50) {
 			return nil, ErrNotFound
 		}
 	}

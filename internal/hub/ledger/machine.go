@@ -10,7 +10,6 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
-	"crest/internal/model/homeward"
 	"crest/internal/model/incident"
 	"crest/internal/model/operation"
 	"crest/internal/model/push"
@@ -329,7 +328,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.Provisional != nil:
 		return m.decideProvisional(*c.Provisional), nil
 	case c.Calls != nil:
-		return m.decideCalls(homeward.WithoutEndedDrills(c.Calls, m.operations.list, m.operations.isFollowedBy))
+		return m.decideCalls(m.operations.withoutEnded(c.Calls))
 	case c.Marks != nil:
 		return effect{fact: fact{Marks: len(c.Marks)}, marks: m.marksWith(c.Marks)}, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -178,9 +179,16 @@ func (m *Members) Texts(event uint64) []*Item {
 func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Item {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, item := range list.after(&s.count) {
+	// A ranking's first reader waits for this, and a region's window holds thousands of photos.
+	fresh := list.after(&s.count)
+	for i, id := range parallel.Map(fresh, func(item *Item) *uint64 {
 		if id, counted := m.eventOf(item, now); counted {
-			s.byEvent[id] = append(s.byEvent[id], item)
+			return &id
+		}
+		return nil
+	}) {
+		if id != nil {
+			s.byEvent[*id] = append(s.byEvent[*id], fresh[i])
 		}
 	}
 	rulings := map[string]uint64{}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"crest/internal/model/call"
+	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -33,17 +34,22 @@ var (
 // Beginning ends the running operation, and begins another.
 type Beginning struct {
 	Operation operation.Operation `json:"operation"`
-	// Handovers, by cloudlet, need only Drift, Sent and Carried.
+	// Handovers, by cloudlet, need only Drift, Sent, Carried and Unfetched.
 	Handovers map[string]operation.Handover `json:"handovers,omitempty"`
 	// Calls are the first entries of its journal. They were worked out from so many entries of the last.
 	Calls     []*call.Entry `json:"calls,omitempty"`
 	CallsSeen uint64        `json:"calls_seen,omitempty"`
+	// Closed has the keys, rising, of closed messages that their cloudlets have yet to send. No later operation takes them.
+	Closed []uint64 `json:"closed,omitempty"`
+	// Trace may be given after a restore. If it is of the operation that begins again, that one's events keep their IDs.
+	Trace *Trace `json:"trace,omitempty"`
 }
 
 // beganFact is the last fact of one operation, and the first that the next one's file holds.
 type beganFact struct {
 	Operations operation.List                `json:"operations"`
 	Handovers  map[string]operation.Handover `json:"handovers,omitempty"`
+	Closed     []uint64                      `json:"closed,omitempty"`
 	// Ended is the operation whose record lies in the volumes after the last one's, through the one that ends with this fact.
 	Ended operation.ID        `json:"ended"`
 	Used  ranking.Incarnation `json:"used"`
@@ -51,6 +57,8 @@ type beganFact struct {
 	Places []rules.Ruling `json:"places,omitempty"`
 	// AfterRestore means that the operation had begun before, in a history that was lost.
 	AfterRestore bool `json:"after_restore,omitempty"`
+	// Events are those that it had there. They do not outlast it.
+	Events step.Remembered `json:"events,omitzero"`
 }
 
 // operationsFact records a purge, or how far some nodes have come.
@@ -81,6 +89,21 @@ func (o operationMemory) last() keptFact[*beganFact] {
 
 func (o operationMemory) isFollowedBy(cloudlet string) bool {
 	return o.progress[operation.CloudletNode(cloudlet)].Running >= o.held
+}
+
+// withoutEnded leaves out of an entry what belongs to an operation that is over.
+func (o operationMemory) withoutEnded(e *call.Entry) *call.Entry {
+	wasClosed := func(key uint64) bool {
+		return slices.ContainsFunc(o.began, func(b keptFact[*beganFact]) bool { _, found := slices.BinarySearch(b.Fact.Closed, key); return found })
+	}
+	kept := *homeward.WithoutEndedDrills(e, o.list, o.isFollowedBy)
+	kept.Quotes = slices.DeleteFunc(slices.Clone(kept.Quotes), func(q *call.Quote) bool { return wasClosed(q.Key) })
+	kept.Deliveries = slices.Clone(kept.Deliveries)
+	for i, d := range kept.Deliveries { // A message that stands for others stays, since those may be new.
+		kept.Deliveries[i].Calls = slices.DeleteFunc(slices.Clone(d.Calls), func(c call.Call) bool { return c.More == 0 && wasClosed(c.Key) })
+		kept.Deliveries[i].Stubs = slices.DeleteFunc(slices.Clone(d.Stubs), func(s call.Stub) bool { return wasClosed(call.KeyOf(s.Origin)) })
+	}
+	return &kept
 }
 
 // Operations lists every operation, the running one last. It is never empty.
@@ -173,14 +196,17 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		if err := m.checkBeginning(b); err != nil {
 			return effect{}, err
 		}
-		f.Handovers = m.handovers(b.Handovers)
+		f.Handovers, f.Closed = m.handovers(b.Handovers), b.Closed
 		ended.Unwarned = m.unwarned(ended)
 		f.Operations = f.Operations.Join(operation.List{ended})
 	}
 	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
 	if f.AfterRestore && m.reborn {
 		nothingKept := ranking.Incarnation{Epoch: m.past.Epoch, LastID: m.past.LastID, LastChange: m.past.LastChange}
-		e.state = step.Reincarnate(e.state, nothingKept)
+		if e.state = step.Reincarnate(e.state, nothingKept); b.Trace != nil && b.Trace.Operation == next.ID {
+			f.Events = step.Remembered{Events: b.Trace.Events, RankedUntil: b.Trace.RankedUntil, LastLost: b.Trace.Epoch}
+			e.state = step.Remember(e.state, f.Events)
+		}
 	}
 	firstEpoch := m.newest().rules.Settings.EpochOf(next.ID.Time())
 	for id, mark := range m.marks {
@@ -212,14 +238,32 @@ func (m *memory) checkBeginning(b *Beginning) error {
 
 // unwarned names the cloudlets that have not followed a drill, and were last known to work in a real operation.
 func (m *memory) unwarned(drill operation.Operation) (ids []string) {
-	list := m.listOperations()
 	for _, member := range m.fleet() {
-		last := m.operations.progress[operation.CloudletNode(member.ID)].Running
-		if i, _ := list.Index(last); drill.Drill && last < drill.ID && !list[i].Drill {
+		if m.operations.isUnwarned(member.ID, drill) {
 			ids = append(ids, member.ID)
 		}
 	}
 	return ids
+}
+
+func (o operationMemory) isUnwarned(cloudlet string, drill operation.Operation) bool {
+	last := o.progress[operation.CloudletNode(cloudlet)].Running
+	i, _ := o.list.Index(last)
+	return drill.Drill && last < drill.ID && !o.list[i].Drill
+}
+
+// RealInTheDrill returns a test for the messages that are no part of the drill which the ledger holds: they came too late for the operation
+// before, or from a form that did not say "exercise" yet. home is the cloudlet that the sender reached. It returns nil unless a drill has followed another operation.
+func (l *Ledger) RealInTheDrill() func(producer string, seq uint64, home string, received time.Time) bool {
+	o, drill := l.view().operations, l.Operation()
+	if !drill.Drill || drill.ID == 0 {
+		return nil
+	}
+	return func(producer string, seq uint64, home string, received time.Time) bool {
+		// Its cloudlet may have been away since an earlier drill. One that is held has seq 0, and is on a disk that may not know of this one.
+		wasUnwarned := o.progress[operation.CloudletNode(producer)].Missed(seq)
+		return wasUnwarned || o.isUnwarned(home, drill) || o.list.WasRealBefore(drill.ID, home, received)
+	}
 }
 
 // handovers adds how far each cloudlet's log has been counted.
@@ -262,7 +306,7 @@ func (m *memory) absorbBeginning(f *beganFact) {
 	r := *last.rules
 	r.Settings.Drill, r.Rulings, r.Carried, r.Moving = f.Operations.Running().Drill, f.Places, nil, nil
 	m.editions, m.headEdition, m.rulings = []*edition{m.editions[0], newEdition(&r, 0, last.file)}, 1, nil
-	m.reborn, m.remembered, m.lostLatest = m.reborn && f.AfterRestore, step.Remembered{}, nil
+	m.reborn, m.remembered, m.lostLatest = m.reborn && f.AfterRestore, f.Events, nil
 	if began := o.held.Time(); began.After(m.rebornAt) { // Those who follow the calls start again, as after a restore.
 		m.rebornAt = began
 	}

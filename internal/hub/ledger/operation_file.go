@@ -166,6 +166,9 @@ func (m *memory) keptFacts() (kept []keptFact[fact], _ error) {
 		if f.Reborn != nil {
 			f.Reborn.Events, f.Reborn.Rankings = step.Remembered{}, nil
 		}
+		if f.Began != nil {
+			f.Began.Events = step.Remembered{}
+		}
 		if f.outlastsItsOperation() {
 			kept = append(kept, keptFact[fact]{rare.N, f})
 		}

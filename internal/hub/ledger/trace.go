@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
@@ -12,6 +13,7 @@ import (
 // Trace is what the latest ranking leaves beside the witness. It is too large for a Reach, and no promise
 // rests on it alone. With it, a restored ledger keeps the IDs of later events, and notices later losses of reports.
 type Trace struct {
+	Operation operation.ID `json:"operation,omitempty"`
 	// Facts and Epoch are the ledger's reach at the time.
 	Facts uint64          `json:"facts"`
 	Epoch int64           `json:"epoch"`
@@ -36,7 +38,7 @@ func (l *Ledger) Trace() *Trace {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	m := &l.mem
-	t := &Trace{Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
+	t := &Trace{Operation: m.operations.held, Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
 	for _, epoch := range m.epochs[max(len(m.epochs)-tracedEpochs, 0):] {
 		for _, index := range m.revisions[epoch] {
 			if m.wasLatest(index) {

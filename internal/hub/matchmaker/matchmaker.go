@@ -1,5 +1,3 @@
-// Package matchmaker is the leading hub's side of package roaming. It brings a
-// correction together with a report that was sent to another cloudlet.
 package matchmaker
 
 import (

@@ -1,4 +1,3 @@
-// Package monitor tells what is wrong with a hub, and what it hears of the rest of the cluster.
 package monitor
 
 import (

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,19 +65,14 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
-	left, failure := s.Calls.Unfinished(ctx, ended.Drill && ended.ID != 0 || !ended.Drill && !r.Drill)
+	left, failure := s.Calls.Unfinished(ctx, !ended.Drill || ended.ID != 0)
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {
 	case err != nil:
 		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
-	case ended.Drill: // A real call may have come too late for the operation before, or from a form that did not say "exercise" yet.
-		list, progress := s.Ledger.Operations(), s.Ledger.Progress()
-		isPlayed := func(q *call.Quote) bool {
-			wasUnwarned := q.Seq != 0 && q.Seq <= progress[operation.CloudletNode(q.Producer)].Unwarned // It may have been away since an earlier drill.
-			return !wasUnwarned && !list.WasRealBefore(ended.ID, q.Origin.Producer, q.Received)
-		}
-		left.Messages, left.Decisions = slices.DeleteFunc(left.Messages, isPlayed), nil
+	case ended.Drill:
+		s.keepOnlyReal(&left, ended)
 	case left.Rows > 0 && r.Drill:
 		return refuse(closeBeforeADrill, left.Rows)
 	case left.Rows > 0 && !r.Carry:
@@ -85,6 +81,50 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back, or retire them", someOf(silent))
 	}
 	return left, nil
+}
+
+// keepOnlyReal leaves out a drill's calls, but for all that a real caller has written, and the decisions on that.
+func (s *Service) keepOnlyReal(left *calls.Unfinished, drill operation.Operation) {
+	isReal, progress, realSenders := s.Ledger.RealInTheDrill(), s.Ledger.Progress(), map[string]bool{}
+	standsByItself := func(q *call.Quote) bool {
+		return isReal != nil && isReal(q.Producer, q.Seq, cmp.Or(q.Origin.Producer, q.Producer), q.Received)
+	}
+	for _, q := range left.Messages {
+		if standsByItself(q) && q.Sender() != "" {
+			realSenders[q.Sender()] = true
+		}
+	}
+	left.Messages = slices.DeleteFunc(left.Messages, func(q *call.Quote) bool { return !standsByItself(q) && !realSenders[q.Sender()] })
+	left.Decisions = onlyOn(left.Messages, left.Decisions)
+	for producer, stubs := range left.Stubs { // A stub has no time, and its counter is no higher than its seq.
+		left.Stubs[producer] = slices.DeleteFunc(stubs, func(stub call.Stub) bool {
+			first := progress[operation.CloudletNode(stub.Origin.Producer)]
+			return first.Running >= drill.ID && stub.Origin.Counter > first.LastMissed()
+		})
+	}
+}
+
+// onlyOn narrows decisions to some messages.
+func onlyOn(messages []*call.Quote, all []call.Decision) (narrowed []call.Decision) {
+	has := map[uint64]bool{}
+	for _, q := range messages {
+		has[q.Key] = true
+	}
+	for _, d := range all {
+		var covers []call.Cover
+		for _, cover := range d.Covers {
+			if cover.Seen = slices.DeleteFunc(slices.Clone(cover.Seen), func(ref call.Ref) bool { return !has[ref.Key] }); len(cover.Seen) > 0 {
+				covers = append(covers, cover)
+			}
+		}
+		if d.Head != nil && !has[d.Head.Key] {
+			d.Head = nil
+		}
+		if d.Covers = covers; len(covers) > 0 {
+			narrowed = append(narrowed, d)
+		}
+	}
+	return narrowed
 }
 
 // inService names the cloudlets that some ranking has counted, and that are still in the fleet.

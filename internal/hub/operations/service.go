@@ -1,5 +1,3 @@
-// Package operations lets one cluster go from a drill to a storm. Service starts an operation, and opens or purges the ended ones for readers.
-// Lead has the cloudlets follow. The ledger's part is in its operation.go, and journal/operations.md has the reasons.
 package operations
 
 import (
@@ -24,6 +22,7 @@ import (
 	"crest/internal/hub/membership"
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/votestore"
+	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
@@ -128,7 +127,7 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	now := s.Clock.Now()
 	b := ledger.Beginning{
 		Operation: operation.Operation{ID: operation.ID(now.UnixMilli()), Name: r.Name, Drill: r.Drill, By: r.By},
-		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries,
+		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries, Closed: left.Closed,
 	}
 	for _, h := range b.Handovers {
 		b.Operation.Drift = max(b.Operation.Drift, h.Drift)
@@ -142,7 +141,11 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]operation.Handover {
 	all := map[string]operation.Handover{}
 	for _, m := range s.Ledger.Fleet() {
-		all[m.ID] = operation.Handover{Sent: left.Cursors[m.ID].Marks[0].Seq}
+		h := operation.Handover{Sent: left.Cursors[m.ID].Marks[0].Seq}
+		for _, stub := range left.Stubs[m.ID] {
+			h.Unfetched = append(h.Unfetched, call.Stub{Origin: stub.Origin})
+		}
+		all[m.ID] = h
 	}
 	for _, q := range left.Messages {
 		if h, known := all[q.Producer]; known && q.Seq != 0 {

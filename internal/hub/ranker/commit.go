@@ -113,6 +113,7 @@ func (r *Ranker) followFailure(p *rounds.Proposal, cause error) error {
 }
 
 func (r *Ranker) logStep(p *rounds.Proposal, committed time.Time) {
+	r.trace.flush(p.Step.Epoch, p.Step.Revision, r.stages.computed, committed)
 	if p.Step.Type == ranking.Learn {
 		r.stages.learnt = committed
 		level := slog.LevelDebug

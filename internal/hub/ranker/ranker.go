@@ -62,6 +62,7 @@ type Ranker struct {
 	worked    chan struct{}
 	failures  *Failures
 	stages    stages
+	trace     *trace
 	committer *committer
 	// seen is what else the rounds go by in the ledger, as of their last turn.
 	seen ledgerView
@@ -136,10 +137,10 @@ func (r *Ranker) background(work func()) {
 
 func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	changed := r.ledger.Changed()
-	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
+	r.fleet, r.arrived, r.trace = r.ledger.Fleet(), map[string]*rounds.Arrivals{}, newTrace()
 	setup := rounds.Config{
 		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
-		Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
+		StandsBy: r.links.Listener.StandsBy, Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
 	}
 	if r.links.HasSuccessor() {
 		setup.Brief = r.links.Brief
@@ -243,6 +244,7 @@ func (r *Ranker) handle(event edge.Event) {
 	case event.Cloned:
 		r.coordinator.Cloned(id)
 	case event.Copy:
+		r.trace.note(id, "copy", len(event.Message), event.At)
 		r.coordinator.TakeCopy(id, event.Message, r.clock.Now())
 	case event.Opened:
 		r.coordinator.Disconnected(id)
@@ -254,6 +256,7 @@ func (r *Ranker) handle(event edge.Event) {
 	case event.Ended:
 		r.hangUp(id)
 	default:
+		r.trace.note(id, "in", len(event.Message), event.At)
 		if r.stages.noteArrival(r.clock.Now().Add(-time.Since(event.At))); r.arrived[id] == nil {
 			r.arrived[id] = &rounds.Arrivals{From: id}
 		}
@@ -292,6 +295,7 @@ func (r *Ranker) send() {
 		if conn == nil {
 			continue
 		}
+		r.trace.note(m.To, "out", len(m.Data), time.Now())
 		if conn.SendCommon(m.Data, m.Common, m.Urgent) != nil {
 			go conn.Close() // its end arrives as an event
 		}

@@ -8,7 +8,7 @@ import (
 	"crest/internal/hub/edge"
 )
 
-// stages times the way to each ranking, for the line that the hub logs about it. docs/benchmark.md explains the figures.
+// stages times the way to each ranking, for the line that the hub logs about it. Package lab/bench explains the figures.
 type stages struct {
 	// arrivals holds when the link got each message, since the epoch's end. It is bounded, for a hub that cannot publish.
 	arrivals []time.Time

@@ -21,7 +21,7 @@ func (s *Service) Erase(list operation.List) error {
 		return errors.New("the decisions of a ledger that was set aside have yet to be brought back")
 	}
 	doomed := []string{filepath.Join(dir, consensus.BackupFile), filepath.Join(dir, calls.GivenDir)}
-	if s.Ledger.Latest() == nil { // The trace is still of an ended operation.
+	if t := s.ownTrace(0); t == nil || t.Operation != list.Running().ID {
 		doomed = append(doomed, filepath.Join(s.Config.Witness, traceFile))
 	}
 	for _, id := range list.Purged() {

@@ -51,7 +51,7 @@ func (s *Service) reincarnateIfBehind(ctx context.Context) error {
 	}
 	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings, rules and tokens again",
 		"after_epoch", reached.Epoch, "after_event", reached.LastID)
-	return s.Ledger.Resume(reached, s.newestTrace(ctx), s.Clock.Latest())
+	return s.Ledger.Resume(reached, s.NewestTrace(ctx, s.Ledger.Reach().Facts), s.Clock.Latest())
 }
 
 // doubtIfCopied keeps a lone hub that may be back from an image from serving before the cloudlets have been heard.

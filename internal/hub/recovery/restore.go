@@ -26,7 +26,7 @@ import (
 // Restore makes stopped hubs start again from a backup, or from nothing if backup is nil. What their
 // folders held is moved aside, to the paths returned, which are "" for those that held nothing.
 // It changes nothing unless all are stopped, the backup is sound, and each has room for it.
-func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []string, _ error) {
+func Restore(hubs []*config.Hub, backup *backup.Archive, now time.Time) (setAside []string, _ error) {
 	first, err := rules.Load(hubs[0].Rules)
 	if err != nil {
 		return nil, err
@@ -108,12 +108,8 @@ func (h stopped) requireNoLeader() error {
 }
 
 // rosterIn returns the roster in a sound backup of the cluster, or nil. An earlier release's has none.
-func rosterIn(file *os.File, cluster string) *config.Roster {
-	if file == nil {
-		return nil
-	}
-	archive, err := backup.OpenFile(file)
-	if err != nil {
+func rosterIn(archive *backup.Archive, cluster string) *config.Roster {
+	if archive == nil {
 		return nil
 	}
 	copied, err := ledger.Survey(archive.Copy())
@@ -127,17 +123,14 @@ func rosterIn(file *os.File, cluster string) *config.Roster {
 const stagingDir = "restoring"
 
 // stage gives each hub a copy of the backup in its stagingDir, and returns how far that reaches.
-func (h stopped) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reach ledger.Reach, _ error) {
-	archive, err := backup.OpenFile(file)
+func (h stopped) stage(hubs []*config.Hub, archive *backup.Archive, first *rules.Rules) (ledger.Reach, error) {
 	var copied ledger.Summary
-	if err == nil {
-		reach, err = h.checkBackup(archive.Copy(), first)
-	}
+	reach, err := h.checkBackup(archive.Copy(), first)
 	if err == nil {
 		copied, err = ledger.Survey(archive.Copy())
 	}
 	if err != nil {
-		return reach, fmt.Errorf("%s: %w", file.Name(), err)
+		return reach, fmt.Errorf("nothing was restored: %w", err)
 	}
 	for _, cfg := range hubs {
 		staged := func(name string) string { return filepath.Join(cfg.Dir, stagingDir, name) }

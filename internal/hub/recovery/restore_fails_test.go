@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"crest/internal/base/durable"
+	"crest/internal/hub/backup"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -25,7 +26,7 @@ func TestARestoreThatOneHubCannotTakeChangesNone(t *testing.T) {
 	must(0, os.WriteFile(hubs[0].Rules, must(json.Marshal(present.FirstRules())), 0o600))
 	must(0, errors.Join(durable.Replace(dir+"/backup", must(present.Copy()).Write), present.Close()))
 
-	_, err := Restore(hubs, must(os.Open(dir+"/backup")), lt.During(lt.Epoch+1))
+	_, err := Restore(hubs, must(backup.OpenFile(must(os.Open(dir+"/backup")))), lt.During(lt.Epoch+1))
 	if left := must(filepath.Glob(hubs[0].Dir + "/*")); err == nil || len(left) != 1 || filepath.Base(left[0]) != "ledger.db" {
 		t.Errorf("it gave %v, and left %q", err, left)
 	}

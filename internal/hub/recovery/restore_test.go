@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"crest/internal/base/durable"
+	"crest/internal/hub/backup"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -19,12 +20,12 @@ func TestABackupInsideTheHubsFolderIsRestored(t *testing.T) {
 	cfg := &config.Hub{Dir: t.TempDir(), Witness: t.TempDir(), Rules: filepath.Join(t.TempDir(), "rules.json")}
 	cfg.Key = filepath.Join(t.TempDir(), "key")
 	must(link.NewKey(cfg.Key))
-	backup := filepath.Join(cfg.Dir, "monday")
-	err := errors.Join(os.WriteFile(cfg.Rules, must(json.Marshal(hubLedger.FirstRules())), 0o600), durable.Replace(backup, must(hubLedger.Copy()).Write))
+	file := filepath.Join(cfg.Dir, "monday")
+	err := errors.Join(os.WriteFile(cfg.Rules, must(json.Marshal(hubLedger.FirstRules())), 0o600), durable.Replace(file, must(hubLedger.Copy()).Write))
 	if err != nil {
 		t.Fatal(err)
 	}
-	must(Restore([]*config.Hub{cfg}, must(os.Open(backup)), lt.During(lt.Epoch+1)))
+	must(Restore([]*config.Hub{cfg}, must(backup.OpenFile(must(os.Open(file)))), lt.During(lt.Epoch+1)))
 	s := &Service{Config: cfg, Ledger: lt.Open(t, cfg.Dir)}
 	if err := s.loadBackup(); err != nil || s.Ledger.Latest() == nil || s.Ledger.Latest().Epoch != lt.Epoch {
 		t.Errorf("the hub starts with %+v (%v)", s.Ledger.Latest(), err)

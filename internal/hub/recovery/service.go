@@ -1,6 +1,3 @@
-// Package recovery brings a hub back after a loss, without giving out an ID twice or undoing a decision.
-// Restore and Recover work on stopped hubs. Service works in a hub that runs: it withholds a ledger that may be behind,
-// prepares it for a leader, and submits again the decisions that the cluster went on without.
 package recovery
 
 import (

@@ -73,9 +73,8 @@ func (s *Service) ShareTrace(network *peers.Network) {
 	})
 }
 
-// newestTrace returns the trace that goes furthest beyond the ledger, of any hub that answers, or nil.
-func (s *Service) newestTrace(ctx context.Context) *ledger.Trace {
-	facts := s.Ledger.Reach().Facts
+// NewestTrace returns the trace that goes furthest beyond so many facts, of any hub that answers, or nil.
+func (s *Service) NewestTrace(ctx context.Context, facts uint64) *ledger.Trace {
 	newest := s.ownTrace(facts)
 	if s.Members.Network == nil {
 		return newest

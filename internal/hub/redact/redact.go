@@ -1,6 +1,3 @@
-// Package redact takes out of people's words and positions what would lead to
-// one person or one house. A number is hidden unless its neighbours show it to
-// be harmless, since no list of patterns covers every way to write an address.
 package redact
 
 import (

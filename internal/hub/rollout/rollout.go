@@ -1,5 +1,3 @@
-// Package rollout upgrades the fleet. It takes a signed release to every hub, and from the leader to every cloudlet in reach. The hubs then switch
-// between two cuts, and a cloudlet follows whichever release its hub runs, then or whenever it returns. journal/upgrades.md has the reasons.
 package rollout
 
 import (

@@ -1,8 +1,3 @@
-// Package streets gives a position to a call that has an address and no usable pin.
-//
-// Compile turns files of street addresses into a book, which lies beside a hub's settings. The leading
-// hub looks each such call up before it commits it. Cloudlets and links never see the book, and a hub
-// reads only the few records that a search touches, so a book of any size costs no memory and no start-up.
 package streets
 
 import (

@@ -25,6 +25,9 @@ var (
 	numberedThing = regexp.MustCompile(`(?i)(?:^|[,.;!?—] |\b(?:at|in|on|by|near|past|off|before|after|en|mile) )(?:mile|marker|milepost|mm|km|exit|ramp|gate|pier|dock|slip|berth|trailer|cabin|camp|site|space|` +
 		`building|bldg|block|suite|station|stop|bus|route|pole|pump|salida|kil[oó]metro|edificio|lote)[ #]*$`)
 
+	// partOfHouse matches the end of words such as "on the roof of", whose "of" puts somebody at the house.
+	partOfHouse = regexp.MustCompile(`(?i)\b(?:on|in|inside|under|en) (?:the |el |la )?(?:\w+ )?(?:attic|roof|rooftop|floor|top|stairs|porch|balcony|basement|garage|kitchen|\w*room|rubble|techo|azotea|[aá]tico|piso|s[oó]tano) (?:of|de) $`)
+
 	// atADistance matches the end of words such as "two miles past".
 	atADistance = regexp.MustCompile(`(?i)\b(miles?|km|blocks?|yards|met(er|re)s|houses|doors) \pL+ $`)
 
@@ -63,6 +66,9 @@ func disownsAddress(c *call.Call, number string) bool {
 	}
 	lead := text.before(i, wordsOf(c.Place), placing, articles)
 	leadUp := leadUpTo(c.Text, number)
+	if partOfHouse.MatchString(leadUp) {
+		return false
+	}
 	return slices.Contains(displacing, lead) && (lead != "to" || !summons) || numberedThing.MatchString(leadUp) || atADistance.MatchString(leadUp)
 }
 

@@ -113,7 +113,9 @@ func (p *Pusher) pass(ctx context.Context, t access.Token, waiting []push.Push, 
 // send signs as the Standard Webhooks specification says.
 func (p *Pusher) send(ctx context.Context, to *access.Webhook, next push.Push) error {
 	cluster, isDrill := p.About()
-	body, err := json.Marshal(message{next.Type, next.At, cluster, isDrill, next.Data})
+	var scene struct{ Real bool }
+	_ = json.Unmarshal(next.Data, &scene) // Anything else is not real.
+	body, err := json.Marshal(message{next.Type, next.At, cluster, isDrill && !scene.Real, next.Data})
 	if err != nil {
 		return err
 	}

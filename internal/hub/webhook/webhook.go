@@ -1,7 +1,3 @@
-// Package webhook pushes news to the receivers that admins have named, from the leading hub.
-//
-// A webhook is a token with an address, so it sees what a token of its role and districts would, and ends when that
-// is revoked. Each has two goroutines of its own: one fills its queue in the ledger, and one empties it (send.go).
 package webhook
 
 import (

@@ -1,9 +1,3 @@
-// Package bench times a crest binary on a workload, with every node a real
-// process behind an emulated link, and checks every ranking that it sees.
-//
-// A run has two halves. The first drives the cluster and writes down what an
-// outsider can observe: receipts, rankings and packets. The second judges that
-// record. Neither asks the product how it did.
 package bench
 
 import (
@@ -23,7 +17,7 @@ import (
 // maxViolationsShown keeps one fault that repeats from burying the figures.
 const maxViolationsShown = 20
 
-// Options describe one run. docs/benchmark.md explains each.
+// Options describe one run. `crest-bench run --help` explains each.
 type Options struct {
 	Workload string
 	Crest    string

@@ -44,10 +44,15 @@ type readRow struct {
 }
 
 type timedCall struct {
-	producer     string
-	saved, shown time.Time
-	// times counts its messages on the board.
-	times int
+	producer string
+	saved    time.Time
+	shownCall
+}
+
+type shownCall struct {
+	Shown time.Time
+	// Times counts its messages on the board.
+	Times int
 }
 
 type boardRow struct {
@@ -155,8 +160,8 @@ func (w *callWatch) count(contacts []string, by int, at time.Time) {
 	defer w.mu.Unlock()
 	for _, contact := range contacts {
 		if c := w.calls[contact]; c != nil {
-			if c.times += by; c.shown.IsZero() {
-				c.shown = at
+			if c.Times += by; c.Shown.IsZero() {
+				c.Shown = at
 			}
 		}
 	}
@@ -184,7 +189,7 @@ func (w *callWatch) unseen() (n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, c := range w.calls {
-		if !c.saved.IsZero() && c.times == 0 {
+		if !c.saved.IsZero() && c.Times == 0 {
 			n++
 		}
 	}
@@ -194,8 +199,8 @@ func (w *callWatch) unseen() (n int) {
 // checkCalls wants each saved call on the board, once.
 func (r *record) checkCalls() (found []string) {
 	for name, c := range r.calls {
-		if !c.saved.IsZero() && c.times != 1 {
-			found = append(found, fmt.Sprintf("the board showed the call of %s at %s %d times", name, c.producer, c.times))
+		if !c.saved.IsZero() && c.Times != 1 {
+			found = append(found, fmt.Sprintf("the board showed the call of %s at %s %d times", name, c.producer, c.Times))
 		}
 	}
 	slices.Sort(found)
@@ -210,8 +215,8 @@ func (r *record) addCalls(m *metrics) {
 	var delays []time.Duration
 	from, _ := r.timedSpan()
 	for _, c := range r.calls {
-		if c.times > 0 && !c.saved.Before(from) && r.healthy(c.producer, c.saved, c.shown) {
-			delays = append(delays, max(c.shown.Sub(c.saved), 0))
+		if c.Times > 0 && !c.saved.Before(from) && r.healthy(c.producer, c.saved, c.Shown) {
+			delays = append(delays, max(c.Shown.Sub(c.saved), 0))
 		}
 	}
 	m.count("calls_timed", len(delays))

@@ -1,14 +1,18 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/base/sleep"
@@ -25,12 +29,28 @@ type districtKey struct {
 	district string
 }
 
-// districtSighting is every district's ranking of one revision, without its producers, and when the last was read.
+// districtSighting is every district's ranking of one revision, abridged, and when the last was read.
 type districtSighting struct {
 	Rankings []*ranking.Ranking
 	At       time.Time
 	// PhotoAt has when each of their events first had a photo.
 	PhotoAt map[string]time.Time
+}
+
+// districtText is a district's ranking, whose producers are left as text. Each of a region's 300 names the whole fleet.
+type districtText struct {
+	ranking.Ranking
+	Producers json.RawMessage `json:"producers"`
+}
+
+// abridged has no producers, and a digest in place of the missing cloudlets.
+func (d districtText) abridged() *ranking.Ranking {
+	r := d.Ranking
+	if len(r.Missing) > 0 {
+		text, _ := json.Marshal(r.Missing) // They came from JSON.
+		r.Missing = []ranking.Missing{{ID: fmt.Sprintf("%d cloudlets, with the digest %x", len(r.Missing), xxhash.Sum64(text))}}
+	}
+	return &r
 }
 
 func readDistricts(o Options) (ids []string, _ error) {
@@ -48,41 +68,49 @@ func readDistricts(o Options) (ids []string, _ error) {
 }
 
 // readDistricts reads each district's ranking of a revision. It tries again until the settling time is over, since a hub may be down.
-func (w *watcher) readDistricts(ctx context.Context, e *epochRecord, whole *ranking.Ranking) {
+func (w *watcher) readDistricts(ctx context.Context, e *epochRecord, whole *ranking.Ranking, timePhotos bool) {
+	alive := ctx
 	ctx, cancel := context.WithTimeout(ctx, w.settle)
 	defer cancel()
+	producers, _ := json.Marshal(whole.Producers) // They came from JSON.
 	rankings := make([]*ranking.Ranking, len(w.districts))
 	var readers errgroup.Group
 	readers.SetLimit(districtReaders)
 	for i, id := range w.districts {
 		readers.Go(func() error {
 			path := districtPath(id, whole)
-			err := getJSON(ctx, w.reader, path, &rankings[i])
+			var own districtText
+			err := getJSON(ctx, w.reader, path, &own)
 			for err != nil && sleep.For(ctx, photoPoll) {
-				err = getJSON(ctx, w.reader, path, &rankings[i])
+				err = getJSON(ctx, w.reader, path, &own)
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
-			if diff := listDifference("producers", rankings[i].Producers, whole.Producers); diff != "" {
+			rankings[i] = own.abridged()
+			if bytes.Equal(own.Producers, producers) {
+				return nil
+			}
+			var named []ranking.Producer
+			err = json.Unmarshal(own.Producers, &named)
+			if diff := listDifference("producers", named, whole.Producers); diff != "" {
 				return fmt.Errorf("%s differs from the whole region's ranking: %s", path, diff)
 			}
-			rankings[i].Producers = nil
-			return nil
+			return err
 		})
 	}
 	err := readers.Wait()
 	seen := districtSighting{Rankings: rankings, At: time.Now()}
-	if err == nil && w.photos {
+	if err == nil && timePhotos {
 		seen.PhotoAt = w.awaitFirstPhotos(ctx, whole)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err != nil {
+	if err == nil {
+		e.Districts[whole.Revision] = seen
+	} else if !errors.Is(alive.Err(), context.Canceled) { // or else the hub's site was lost
 		w.failures = append(w.failures, err.Error())
-		return
 	}
-	e.Districts[whole.Revision] = seen
 }
 
 func districtPath(id string, whole *ranking.Ranking) string {
@@ -93,7 +121,7 @@ func districtPath(id string, whole *ranking.Ranking) string {
 func (w *watcher) awaitFirstPhotos(ctx context.Context, whole *ranking.Ranking) map[string]time.Time {
 	photoAt := map[string]time.Time{}
 	hasAll := func(id string) bool {
-		var own ranking.Ranking
+		var own struct{ Events []ranking.Event }
 		all := getJSON(ctx, w.reader, districtPath(id, whole), &own) == nil
 		for _, event := range own.Events {
 			if all = all && len(event.Photos) > 0; len(event.Photos) > 0 {

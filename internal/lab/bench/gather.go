@@ -57,6 +57,7 @@ func Gather(ctx context.Context, workloadDir, crest string, folders []string, ou
 	if err := errors.Join(g.joinReceipts(), g.joinHubs()); err != nil {
 		return err
 	}
+	g.joinCalls()
 	g.joinTraffic()
 	g.judgeLedgers()
 	if err := g.product.rank(ctx, g.rec); err != nil {
@@ -66,6 +67,9 @@ func Gather(ctx context.Context, workloadDir, crest string, folders []string, ou
 		for _, seen := range e.Revisions {
 			g.say.Print(g.rec.describe(e, seen))
 		}
+	}
+	for _, line := range g.explain() {
+		g.say.Print(line)
 	}
 	return cmp.Or(context.Cause(ctx), g.conclude(g.rec, out))
 }
@@ -127,6 +131,7 @@ func (g *gathering) joinReceipts() error {
 		}
 		if h == nil || h.Cloudlet.fill(index, d) {
 			receipts.note(d)
+			g.calls.answered(d)
 		}
 	})
 	for _, p := range g.fleet.Producers {
@@ -185,10 +190,34 @@ func (g *gathering) joinHubs() error {
 	return os.WriteFile(g.product.path(stepsFile), longest.Steps, 0o600)
 }
 
+func (g *gathering) isLost(h *hostRecord) bool {
+	return g.FailLeader == rehearsal.Lose && len(h.Hub.Failed) > 0
+}
+
+// joinCalls keeps each call's first sight at any hub. Every hub that is left must show it once.
+func (g *gathering) joinCalls() {
+	g.rec.calls = g.calls.calls
+	for name, call := range g.rec.calls {
+		call.Times = 1
+		for _, h := range g.hubs {
+			seen := h.Hub.Calls[name]
+			if !seen.Shown.IsZero() && (call.Shown.IsZero() || seen.Shown.Before(call.Shown)) {
+				call.Shown = seen.Shown
+			}
+			if seen.Times > 1 || seen.Times < 1 && !g.isLost(h) {
+				call.Times = seen.Times
+			}
+		}
+	}
+}
+
 // judgeLedgers shows what the hubs served to the judge of package history, which shares no code with crest.
 func (g *gathering) judgeLedgers() {
 	r := &history.Record{Settings: history.Settings{EpochMs: g.Epoch.Milliseconds()}, Cloudlets: slices.Collect(maps.Keys(g.known))}
 	for _, h := range g.hubs {
+		if g.isLost(h) {
+			continue
+		}
 		var said struct {
 			Steps    []history.Step
 			Changes  []history.Change

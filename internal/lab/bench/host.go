@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"crest/internal/ops/cluster"
+	"crest/internal/ops/rehearsal"
 )
 
 // Plan is what all machines of one run must agree on.
@@ -23,7 +24,7 @@ type Plan struct {
 	Start time.Time
 }
 
-// Host describes one machine's part in a run on several. docs/scale.md explains each field.
+// Host describes one machine's part in a run on several. `crest-bench host --help` explains each field.
 type Host struct {
 	Plan
 	// Node is a hub, unless its ID is in the fleet. Token is a hub's.
@@ -44,8 +45,8 @@ func (p Plan) validate() error {
 	switch err := p.Options.validate(); {
 	case err != nil:
 		return err
-	case p.hasSites():
-		return errors.New("across machines, --fail-leader takes kill or pause")
+	case p.FailLeader == rehearsal.Replace:
+		return errors.New("across machines, --fail-leader takes kill, pause, vanish or lose")
 	case p.Epochs == 0:
 		return errors.New("give --epochs, since no machine sees the whole workload")
 	case p.Epoch%time.Second != 0 || p.Start.UnixNano()%p.Epoch.Nanoseconds() != 0:
@@ -57,7 +58,7 @@ func (p Plan) validate() error {
 // finish is when every machine stops its node. A hub that fails at the last cut is back by then, and can be read.
 func (p Plan) finish() time.Time {
 	settle := p.Settle
-	if p.FailLeader != "" {
+	if p.FailLeader != "" && p.FailLeader != rehearsal.Lose {
 		settle = max(settle, p.FailAt+p.Epoch/2+restartPatience)
 	}
 	return p.Start.Add(time.Duration(p.Warmup+p.Epochs)*p.Epoch + settle)
@@ -70,6 +71,7 @@ type host struct {
 	// plan is the record of the whole run, of which this machine fills in little.
 	plan    *record
 	process *cluster.Process
+	site    *site // nil unless a hub's line is emulated
 	say     *log.Logger
 
 	mu     sync.Mutex
@@ -92,8 +94,8 @@ func RunHost(ctx context.Context, o Host, progress io.Writer) (err error) {
 	if h.input, err = readSetting(o.Options); err != nil {
 		return err
 	}
-	if h.needsEmulator() && o.Cluster == "" {
-		return errors.New("the workload has uplinks, a hub_line or stalls, which need emulated links; give --cluster")
+	if (h.needsEmulator() || o.hasSites()) && o.Cluster == "" {
+		return errors.New("uplinks, a hub_line, stalls and hubs at sites need emulated links; give --cluster")
 	}
 	h.timeline.Start, h.timeline.Epochs = o.Start, o.Warmup+o.Epochs
 	h.plan = newRecord(o.Options, h.input)

@@ -129,7 +129,7 @@ func (h *host) readShare() (share []*rehearsal.Delivery, err error) {
 
 // scanShares calls fn with each report that is due, and its index in its cloudlet's share.
 func (in *input) scanShares(fn func(line workload.Line, index int, d *rehearsal.Delivery)) error {
-	t, counts := in.timeline, map[string]int{}
+	t, counts, scanned := in.timeline, map[string]int{}, 0
 	return rehearsal.File(in.reportsFile).Scan(func(line workload.Line) error {
 		if len(counts) == 0 {
 			t.Origin = rehearsal.EpochStart(line.Received, t.WorkloadEpoch)
@@ -137,7 +137,10 @@ func (in *input) scanShares(fn func(line workload.Line, index int, d *rehearsal.
 		index := counts[line.Producer]
 		if due := t.At(max(line.Received.Sub(t.Origin), 0)); due.Before(t.End()) {
 			counts[line.Producer]++
-			fn(line, index, newDelivery(line, index+1, due))
+			d := newDelivery(line, index+1, due)
+			scanned++
+			in.calls.choose(d, scanned)
+			fn(line, index, d)
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ranker"
 	"crest/internal/lab/bench/kernel"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/cluster"
@@ -35,38 +36,63 @@ func (h *host) runTappedHub(ctx context.Context) error {
 
 // runHub runs a hub, polls it as a client would, and makes it fail if it leads at a failover.
 func (h *host) runHub(ctx context.Context) error {
-	c := &cluster.Cluster{Dir: h.Dir, Token: h.Token, Hubs: []cluster.Node{h.Node}}
+	if h.CallShare > 0 {
+		if err := h.scanShares(func(workload.Line, int, *rehearsal.Delivery) {}); err != nil {
+			return err
+		}
+	}
+	traced := h.Node
+	traced.Command = append([]string{"env", ranker.TraceVariable + "=1"}, traced.Command...)
+	c := &cluster.Cluster{Dir: h.Dir, Token: h.Token, Hubs: []cluster.Node{traced}}
 	supervisor, err := cluster.Start(c, cluster.Supervision{OnCrash: h.fail})
 	if err != nil {
 		return err
 	}
 	defer supervisor.Stop()
 	h.process = supervisor.Hubs[0]
-	stopSampling := sampleHubs(c.Hubs, c.LogDir())
+	stopSampling, stopActivity := sampleHubs([]cluster.Node{h.Node}, c.LogDir()), func() []activity { return nil }
+	if h.site != nil {
+		stopActivity = h.plan.sampleActivity(h.Node.Command, h.site.line)
+	}
 
-	seen := &hubRecord{Epochs: h.plan.epochs}
+	seen := &hubRecord{Epochs: h.plan.epochs, Calls: map[string]shownCall{}}
 	reader := rehearsal.NewReader(c)
-	var faults sync.WaitGroup
-	faults.Go(func() { seen.Failed = h.failIfLeading(ctx, reader) })
+	alive, lose := context.WithCancel(ctx)
+	defer lose()
+	var running sync.WaitGroup
+	running.Go(func() { seen.Failed = h.failIfLeading(ctx, reader, lose) })
+	if h.calls.reader = reader; h.CallShare > 0 {
+		running.Go(func() { h.calls.watch(alive, nil, h.finish()) })
+	}
 	w := &watcher{schedule: h.plan.schedule, reader: reader, photos: h.PhotoShare > 0, settle: h.Settle}
 	w.announce = func(e *epochRecord, s sighting) { h.say.Print(h.plan.describe(e, s)) }
-	w.watchAll(ctx, seen.Epochs)
-	faults.Wait()
+	w.watchAll(alive, seen.Epochs)
+	running.Wait()
 	sleep.Until(ctx, h.finish())
 
 	for _, failure := range w.failures {
 		h.fail(errors.New(failure))
 	}
-	h.fail(seen.readLedger(ctx, reader))
-	seen.Previews, seen.Usage, h.record.Hub = w.previews, stopSampling()[0], seen
+	if alive.Err() == nil {
+		h.fail(seen.readLedger(ctx, reader))
+	}
+	for name, call := range h.calls.calls {
+		seen.Calls[name] = call.shownCall
+	}
+	seen.Previews, seen.Usage, seen.Activity, h.record.Hub = w.previews, stopSampling()[0], stopActivity(), seen
 	return nil
 }
 
-// failIfLeading returns the epochs at whose end it took the hub out, for half an epoch.
-func (h *host) failIfLeading(ctx context.Context, reader *rehearsal.Reader) (failed []int64) {
+// failIfLeading returns the epochs at whose end it took the hub out: for half an epoch, or for good after calling lose.
+func (h *host) failIfLeading(ctx context.Context, reader *rehearsal.Reader, lose func()) (failed []int64) {
 	begin, end := h.process.Kill, h.process.Revive
-	if h.FailLeader == workload.Pause {
+	switch h.FailLeader {
+	case workload.Pause:
 		begin, end = h.process.Pause, h.process.Resume
+	case rehearsal.Vanish:
+		begin, end = func() { h.site.line.SetCut(true); h.process.Kill() }, func() { h.site.reconnect(); h.process.Revive() }
+	case rehearsal.Lose:
+		begin, end = func() { lose(); h.site.line.SetCut(true); h.process.Kill() }, nil
 	}
 	for _, epoch := range h.plan.failovers {
 		from := h.plan.end(epoch).Add(h.FailAt)
@@ -77,9 +103,10 @@ func (h *host) failIfLeading(ctx context.Context, reader *rehearsal.Reader) (fai
 		}
 		begin()
 		h.say.Printf("%s leads: %s", h.Node.ID, h.FailLeader)
-		sleep.For(ctx, h.Epoch/2)
-		end()
-		failed = append(failed, epoch)
+		if failed = append(failed, epoch); end != nil {
+			sleep.For(ctx, h.Epoch/2)
+			end()
+		}
 	}
 	return failed
 }

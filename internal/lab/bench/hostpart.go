@@ -26,49 +26,47 @@ import (
 // With emulated links a machine needs no root, and can hold many cloudlets. Each terminal is emulated
 // on the machine of its cloudlets, and each hub's line on the machine of that hub.
 
-// runHubBehindLine moves a hub's link to loopback, and puts its line where the link was.
+// runHubBehindLine runs a hub at an emulated site.
 func (h *host) runHubBehindLine(ctx context.Context) error {
 	c, err := cluster.Load(h.Cluster)
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(c.Hubs, func(hub cluster.Node) bool { return hub.ID == h.Node.ID })
-	if i < 0 {
-		return fmt.Errorf("%s has no hub %q; run cloudlets with --part", h.Cluster, h.Node.ID)
-	}
-	var public, inner string
-	if h.Node, public, inner, err = h.moveNode(c.Hubs[i], "hub", "link", len(c.Cloudlets)+i); err != nil {
-		return err
-	}
-	lines := rehearsal.NewSharedLines(&fleet.Fleet{HubLine: cmp.Or(h.fleet.HubLine, &fleet.HubLine{})}, 1, rehearsal.Conditions{Seed: h.Seed})
-	gate, err := netem.NewGate(public, inner, lines.Hubs[0])
-	if err != nil {
+	if h.site, err = h.openSite(c); err != nil {
 		return err
 	}
 	h.Token = c.Token
-	err = errors.Join(h.runHub(ctx), gate.Close())
-	h.record.Overflow = overflowOf(lines)
+	err = errors.Join(h.runHub(ctx), h.site.close())
+	h.record.Overflow = overflowOf(&rehearsal.SharedLines{Hubs: []*netem.Line{h.site.line}})
 	return err
 }
 
-// moveNode copies a node's settings into the machine's folder, with one address moved to the nth of loopback's, and returns both.
-func (h *host) moveNode(node cluster.Node, kind, setting string, n int) (_ cluster.Node, was, now string, _ error) {
+// moveNode copies a node's settings into the machine's folder, as edit leaves them.
+func (h *host) moveNode(node cluster.Node, kind string, edit func(settings map[string]any) error) (cluster.Node, error) {
 	var settings map[string]any
 	text, err := os.ReadFile(node.Config)
 	if err := cmp.Or(err, json.Unmarshal(text, &settings)); err != nil {
-		return node, "", "", err
+		return node, err
 	}
+	if err := edit(settings); err != nil {
+		return node, err
+	}
+	text, _ = json.Marshal(settings) // it came from JSON
+	node.Config = filepath.Join(h.Dir, node.ID+".json")
+	node.Command = []string{h.Crest, kind, "--config", node.Config}
+	return node, os.WriteFile(node.Config, text, 0o600)
+}
+
+// moveAddress moves one setting to the nth of loopback's addresses, and returns what it was and is.
+func moveAddress(settings map[string]any, setting string, n int) (was, now string, _ error) {
 	free, err := ports.Free(1)
 	if err != nil {
-		return node, "", "", err
+		return "", "", err
 	}
 	own := netip.AddrFrom4([4]byte{127, 1, byte(n / 250), byte(1 + n%250)})
 	was, now = fmt.Sprint(settings[setting]), netip.AddrPortFrom(own, netip.MustParseAddrPort(free[0]).Port()).String()
 	settings[setting] = now
-	text, _ = json.Marshal(settings) // it came from JSON
-	node.Config = filepath.Join(h.Dir, node.ID+".json")
-	node.Command = []string{h.Crest, kind, "--config", node.Config}
-	return node, was, now, os.WriteFile(node.Config, text, 0o600)
+	return was, now, nil
 }
 
 // partOf deals out a fleet, and returns one machine's part. The cloudlets behind a terminal stay together.
@@ -115,7 +113,11 @@ func (h *host) partCluster(part *fleet.Fleet) (*cluster.Cluster, error) {
 		if !slices.ContainsFunc(part.Producers, func(p fleet.Producer) bool { return p.ID == node.ID }) {
 			continue
 		}
-		node, _, address, err := h.moveNode(node, "cloudlet", "http", n)
+		var address string
+		node, err := h.moveNode(node, "cloudlet", func(settings map[string]any) (err error) {
+			_, address, err = moveAddress(settings, "http", n)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -152,6 +154,12 @@ func (h *host) runPart(ctx context.Context) error {
 			faults.Go(func() { rig.Inject(running, o) })
 		}
 	}
+	passages, activities := map[string]func() []passage{}, map[string]func() []activity{}
+	for i, node := range c.Cloudlets {
+		if passages[node.ID] = h.plan.tapCuts(rig.Stations[node.ID]); i%sampledOneIn == 0 {
+			activities[node.ID] = h.plan.sampleActivity(node.Command, nil)
+		}
+	}
 	records, err := h.sendShares(running, c.Cloudlets)
 	if err != nil {
 		cancel()
@@ -162,6 +170,10 @@ func (h *host) runPart(ctx context.Context) error {
 	h.record.Overflow = overflowOf(rig.Lines)
 	for _, p := range part.Producers {
 		h.record.Node, h.record.Cloudlet = p.ID, records[p.ID]
+		records[p.ID].Passages = passages[p.ID]()
+		if stop := activities[p.ID]; stop != nil {
+			records[p.ID].Activity = stop()
+		}
 		for _, d := range []netem.Direction{netem.Up, netem.Down} {
 			records[p.ID].Offered[d] = bySecond(rig.Stations[p.ID], d, began)
 		}

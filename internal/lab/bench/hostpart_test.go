@@ -19,7 +19,7 @@ func TestHostsWithEmulatedLinesAndDistricts(t *testing.T) {
 	t.Parallel()
 	o := Options{
 		Workload: t.TempDir(), Crest: clustertest.Build(t), Epoch: 6 * time.Second, WorkloadEpoch: 5 * time.Minute,
-		Epochs: 2, Window: "3", K: 5, DistrictK: 3, Hubs: 1, Burst: 1, Settle: 12 * time.Second,
+		Epochs: 2, Window: "3", K: 5, DistrictK: 3, Hubs: 1, Burst: 1, CallShare: 0.02, Settle: 12 * time.Second,
 	}
 	must(t, generate.Write(o.Workload, generate.Options{
 		Seed: 3, Cloudlets: 4, ReportsPerHour: 2400, Duration: 10 * time.Minute,
@@ -53,15 +53,19 @@ func TestHostsWithEmulatedLinesAndDistricts(t *testing.T) {
 	if err != nil || !strings.Contains(out, "4 of 4 cloudlets") || strings.Contains(out, "_mean=0\n") || strings.Contains(out, "district_rankings_checked=0\n") || strings.Contains(out, "recounted_rows=0\n") {
 		t.Fatalf("got %v, and want a complete ranking and every figure in:\n%s", err, out)
 	}
+	if !strings.Contains(out, "push arrived") || !strings.Contains(out, "leader until the commit") || !strings.Contains(out, "call_delay_median_s") || strings.Contains(out, "calls_timed=0\n") {
+		t.Errorf("want the phases, the shares and the calls in:\n%s", out)
+	}
 	path := filepath.Join(folders[0], "h0"+recordSuffix)
 	hub, err := readHostRecord(path)
 	must(t, err)
 	for _, seen := range hub.Hub.Epochs[1].Districts {
 		seen.Rankings[0], seen.Rankings[1] = seen.Rankings[1], seen.Rankings[0]
 	}
+	clear(hub.Hub.Calls)
 	must(t, hub.write(path))
-	if out, err := gather(); err == nil || !strings.Contains(out, "the district") {
-		t.Errorf("with two districts' rankings swapped, got %v after:\n%s", err, out)
+	if out, err := gather(); err == nil || !strings.Contains(out, "the district") || !strings.Contains(out, "the board showed") {
+		t.Errorf("with two districts' rankings swapped and no calls, got %v after:\n%s", err, out)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"time"
 
 	"crest/internal/lab/bench/kernel"
@@ -33,6 +34,9 @@ type hostRecord struct {
 
 	Cloudlet *cloudletRecord `json:",omitempty"`
 	Hub      *hubRecord      `json:",omitempty"`
+
+	// folder is where it was read. Records in one folder are taken to be of one machine.
+	folder string
 }
 
 // cloudletRecord holds no report, since the workload does. Its columns follow the
@@ -51,6 +55,9 @@ type cloudletRecord struct {
 	Down []rehearsal.Outage
 	// Offered holds the IP bytes of an emulated link, by direction and Unix second.
 	Offered [2]map[int64]int64 `json:",omitzero"`
+	// Passages are that link's packets around the cuts. Only some cloudlets have an Activity.
+	Passages []passage  `json:",omitempty"`
+	Activity []activity `json:",omitempty"`
 }
 
 // hubRecord is what a client beside one hub saw.
@@ -59,8 +66,11 @@ type hubRecord struct {
 	Previews map[string]preview
 	Usage    hubUsage
 	// Failed lists the epochs at whose end this hub led, and was made to fail.
-	Failed []int64
-	// Steps and Changes are the API's answers at ReadAt, and Served is each step's ranking.
+	Failed   []int64
+	Activity []activity
+	// Calls has what its board showed of each timed call.
+	Calls map[string]shownCall
+	// Steps and Changes are the API's answers at ReadAt, and Served is each step's ranking. A lost hub has none.
 	ReadAt         time.Time
 	Steps, Changes json.RawMessage
 	Served         []*ranking.Ranking
@@ -135,7 +145,7 @@ func readHostRecord(path string) (*hostRecord, error) {
 		return nil, err
 	}
 	defer file.Close()
-	var h hostRecord
+	h := hostRecord{folder: filepath.Dir(path)}
 	zip, err := gzip.NewReader(file)
 	if err == nil {
 		err = json.NewDecoder(zip).Decode(&h)

@@ -28,6 +28,9 @@ type hubUsage struct {
 	PeakBytes uint64
 	// Published holds the hub's own lines about each epoch.
 	Published map[int64][]hubLine
+	// Traced holds its lines about each step's messages, and Led the times at which it took the lead.
+	Traced []hubLine   `json:",omitempty"`
+	Led    []time.Time `json:",omitempty"`
 }
 
 // sampleHubs watches the hubs that run on this machine, until stop is called.
@@ -42,8 +45,14 @@ func sampleHubs(hubs []cluster.Node, logDir string) (stop func() []hubUsage) {
 			log, _ := os.ReadFile(filepath.Join(logDir, "hubs", hub.ID+".log")) // the lines are optional
 			for line := range strings.Lines(string(log)) {
 				var entry hubLine
-				if json.Unmarshal([]byte(line), &entry) == nil && entry.Msg == "published" {
+				_ = json.Unmarshal([]byte(line), &entry) // A line that is no JSON has no Msg.
+				switch entry.Msg {
+				case "published":
 					usage[i].Published[entry.Epoch] = append(usage[i].Published[entry.Epoch], entry)
+				case "traced":
+					usage[i].Traced = append(usage[i].Traced, entry)
+				case "this hub leads":
+					usage[i].Led = append(usage[i].Led, entry.Time)
 				}
 			}
 		})
@@ -88,9 +97,13 @@ func children(yield func(procfs.Proc, []string) bool) {
 	}
 }
 
+// findChild ignores the hubs that a cloudlet dials, since links take their place.
 func findChild(command []string) (procfs.Proc, bool) {
+	if i := slices.Index(command, cluster.HubsFlag); i > 0 {
+		command = command[:i]
+	}
 	for p, args := range children {
-		if slices.Equal(args, command[1:]) {
+		if slices.Equal(args[:min(len(args), len(command)-1)], command[1:]) {
 			return p, true
 		}
 	}

@@ -30,6 +30,8 @@ type input struct {
 	timeline rehearsal.Timeline
 	// photos is nil if none will be sent.
 	photos *rehearsal.PhotoPool
+	// calls chooses those of a run on several machines. Each machine shows it every report, so all choose the same.
+	calls *callWatch
 }
 
 func readInput(o Options) (*input, error) {
@@ -47,6 +49,7 @@ func readInput(o Options) (*input, error) {
 // readSetting reads all of a workload but its reports.
 func readSetting(o Options) (in *input, err error) {
 	in = &input{
+		calls:       newCallWatch(o, nil),
 		known:       map[string]fleet.Producer{},
 		fleetFile:   filepath.Join(o.Workload, workload.FleetFile),
 		reportsFile: filepath.Join(o.Workload, workload.ReportsFile),

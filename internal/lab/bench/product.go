@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -104,14 +105,15 @@ func (p *product) rank(ctx context.Context, rec *record) error {
 	}
 	rec.central, rec.centralDistricts = map[revisionKey]*ranking.Ranking{}, map[districtKey]*ranking.Ranking{}
 	for line := range bytes.Lines(out) {
-		var r ranking.Ranking
-		if err := json.Unmarshal(line, &r); err != nil {
-			return fmt.Errorf("crest rank printed a line that is no ranking: %w", err)
-		}
+		var r districtText
+		err := json.Unmarshal(line, &r)
 		if key := (revisionKey{r.Epoch, r.Revision}); r.District == "" {
-			rec.central[key] = &r
+			rec.central[key], err = &r.Ranking, cmp.Or(err, json.Unmarshal(r.Producers, &r.Ranking.Producers))
 		} else {
-			rec.centralDistricts[districtKey{key, r.District}], r.Producers = &r, nil
+			rec.centralDistricts[districtKey{key, r.District}] = r.abridged()
+		}
+		if err != nil {
+			return fmt.Errorf("crest rank printed a line that is no ranking: %w", err)
 		}
 	}
 	if len(rec.pages) > 0 {

@@ -11,12 +11,14 @@ import (
 	"github.com/prometheus/procfs"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ranker"
 )
 
 // Where each ranking's time went, by the hub's own log and by the kernel's. These explain a delay, and are never a source of figures.
 
 // hubLine is what a hub logs about a ranking. Earlier versions log no stages.
 type hubLine struct {
+	Time     time.Time
 	Msg      string
 	Epoch    int64
 	Revision int
@@ -29,6 +31,9 @@ type hubLine struct {
 		Learnt, Heard, Computed, Committed int64
 		HalfHeard                          int64 `json:"half_heard"`
 	} `json:"stages_ms"`
+	// These are of a traced step, in Unix milliseconds.
+	Computed, Committed int64           `json:",omitempty"`
+	Messages            []ranker.Traced `json:",omitempty"`
 }
 
 // pressure is how long, in all, some task of the machine had waited for a core or for a disk.

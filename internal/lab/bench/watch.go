@@ -106,7 +106,8 @@ func (w *watcher) note(ctx context.Context, e *epochRecord, r *ranking.Ranking) 
 	if e.see(seen) {
 		w.announce(e, seen)
 		if len(w.districts) > 0 {
-			w.fetching.Go(func() { w.readDistricts(ctx, e, r) })
+			first, _ := w.covering(e)
+			w.fetching.Go(func() { w.readDistricts(ctx, e, r, w.photos && first.Ranking == r) })
 		}
 	}
 	for _, event := range r.Events {
@@ -163,7 +164,7 @@ func (w *watcher) fetchOnce(ctx context.Context, url string) {
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if _, down := errors.AsType[*net.OpError](err); down {
+		if _, down := errors.AsType[*net.OpError](err); down || err != nil && ctx.Err() != nil {
 			delete(w.previews, url) // the hub has just been killed, so the next poll tries again
 			return
 		}

@@ -163,7 +163,7 @@ func (j *judge) compareAnswer(e entry, q Query, outside []int, logs []*log, rule
 	for i, p := range e.step.Producers {
 		j.compareCuts(&c, e, p, logs[i])
 		closedAt := j.closingCuts(&c, e, p, logs[i], rules)
-		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, outside, p, logs[i]), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
+		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, outside, p, logs[i], rules), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
 	}
 	c.misfits = len(c.violations)
 	if !c.recomputed {
@@ -214,8 +214,12 @@ func (q Query) holds(s Scene) bool {
 const noScene = -1
 
 // ofKind returns a producer's window, in which reports of trouble of other kinds, and of some scenes, are of noScene.
-func (j *judge) ofKind(kind string, outside []int, p Producer, l *log) *log {
+// While an event is closed it has the rest of the log too, which says who had reported that before.
+func (j *judge) ofKind(kind string, outside []int, p Producer, l *log, rules effects) *log {
 	window := &log{saved: map[uint64]saved{}}
+	if len(rules.closed) > 0 {
+		maps.Copy(window.saved, l.saved)
+	}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
 		if !known {

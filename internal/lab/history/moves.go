@@ -139,5 +139,21 @@ func (j *judge) mayBeUnreachable(id string, e entry) bool {
 		return f.From.Before(e.seen) && f.To.After(since) && slices.ContainsFunc(f.Nodes, touches)
 	})
 	_, retired := j.banned(Retired, id, since, e.seen)
-	return faulted || retired
+	return faulted || retired || j.Attached && j.wasSilent(id, since, e.PublishedAt)
+}
+
+// wasSilent reports whether a cloudlet left a report unanswered time after time, between two times. An attached run has no other sign of its faults.
+func (j *judge) wasSilent(id string, from, to time.Time) bool {
+	const inARow = 3 // An impatient sender hangs up on some tries itself.
+	for _, r := range j.Reports {
+		unanswered := 0
+		for _, a := range r.Attempts {
+			if r.Cloudlet != id || a.Status != 0 || a.Sent.Before(from) || a.Done.After(to) {
+				unanswered = 0
+			} else if unanswered++; unanswered == inARow {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -1,6 +1,10 @@
 package history
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+)
 
 // mergeBeta has a commander merge Beta into Alpha in the last epoch, which moves the 12 reports of the epoch before.
 func mergeBeta(r *Record) *Ranking {
@@ -36,6 +40,32 @@ func TestMovesAreCountedFromTheReceipts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := sound()
 			c.doctor(r, mergeBeta(r))
+			wantViolation(t, r, IDs, c.words)
+		})
+	}
+}
+
+func TestAnAttachedRunExcusesOnlyTheMovesOfACloudletThatWasSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		attached bool
+		silent   string
+		ago      time.Duration
+		tries    int
+		words    string
+	}{
+		"just before":         {true, "a", time.Second, 3, ""},
+		"an impatient sender": {true, "a", time.Second, 2, "lacks the moves of a"},
+		"long before":         {true, "a", time.Hour, 3, "lacks the moves of a"},
+		"afterwards":          {true, "a", -time.Second, 3, "lacks the moves of a"},
+		"another cloudlet":    {true, "b", time.Second, 3, "lacks the moves of a"},
+		"with known faults":   {false, "a", time.Second, 3, "lacks the moves of a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := sound()
+			last := mergeBeta(r)
+			r.Attached, last.MovedWithout, last.Moved[0].Reports = c.attached, []string{"a"}, 6
+			at, report := last.PublishedAt.Add(-c.ago), r.Reports[slices.IndexFunc(r.Reports, func(r *Report) bool { return r.Cloudlet == c.silent })]
+			report.Attempts = append(report.Attempts, slices.Repeat([]Attempt{{Sent: at, Done: at}}, c.tries)...)
 			wantViolation(t, r, IDs, c.words)
 		})
 	}

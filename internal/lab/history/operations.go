@@ -42,6 +42,8 @@ type Word struct {
 	SaidReal bool
 	// Untimed means that its cloudlet may not know when it came. Copied means that it was also carried to another.
 	Untimed, Copied bool
+	// Retried means that an earlier try had saved it, so that its receipt does not show what the form said then.
+	Retried bool
 	// ClosedIn is the operation in which a commander closed its call, or "".
 	ClosedIn string
 	Photo    []byte `json:"-"`
@@ -77,7 +79,18 @@ func (s *Season) During(w Word) (first, last int) {
 // IsPlayed reports whether a report was surely saved in a drill.
 func (s *Season) IsPlayed(w Word) bool {
 	first, last := s.During(w)
-	return first == last && s.Operations[first].Drill && !w.Untimed && !w.SaidReal
+	return first == last && s.Operations[first].Drill && !s.mayBeReal(w)
+}
+
+// mayBeReal reports whether a cloudlet may take a report for real, whenever it came.
+// A retried one is excused only until another receipt there has said that this drill is one.
+func (s *Season) mayBeReal(w Word) bool {
+	drill, _ := s.During(w)
+	warnedEarlier := func(v Word) bool {
+		first, last := s.During(v)
+		return v.Cloudlet == w.Cloudlet && !v.SaidReal && first == drill && last == drill && !v.Saved.After(w.Sent)
+	}
+	return w.Untimed || w.SaidReal || w.Retried && !slices.ContainsFunc(s.Words, warnedEarlier)
 }
 
 // Judge returns the broken promises, and how many cases could have broken each.
@@ -96,7 +109,7 @@ func (s *Season) Judge() (broken []Violation, judged map[Promise]int) {
 			hasWarned[first] = hasWarned[first] || !w.SaidReal
 		}
 		isReal := w.SaidReal || !slices.ContainsFunc(s.Operations[first:last+1], func(o Played) bool { return o.Drill })
-		if !w.IsPlea && (last > w.Scene || w.Untimed || w.SaidReal) {
+		if !w.IsPlea && (last > w.Scene || s.mayBeReal(w)) {
 			mayCount[w.Scene]++
 		}
 		if w.IsPlea && isReal && w.ClosedIn == "" {

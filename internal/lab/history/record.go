@@ -1,9 +1,3 @@
-// Package history holds a record of what clients sent to a cluster and got
-// back, and judges it against crest's promises.
-//
-// It imports nothing else of crest. It has its own types for the public API,
-// and computes each top k itself from the receipts, which it can because the
-// recorded workload's events are far apart and have one name each.
 package history
 
 import (

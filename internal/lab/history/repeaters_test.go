@@ -29,6 +29,27 @@ func TestOnlyTheSamePeopleExcuseAClosedEventsAbsence(t *testing.T) {
 	}
 }
 
+// The same holds of a ranking on demand, though the earlier reports have left its window.
+func TestOnlyTheSamePeopleExcuseAClosedEventsAbsenceFromAnAnswer(t *testing.T) {
+	for wroteIn, excused := range map[string]bool{"4-": true, "0-": false, "none": false} {
+		r, a := withAnswer()
+		for _, report := range r.Reports {
+			if person, wrote := strings.CutPrefix(report.Reporter, wroteIn); wrote {
+				report.Reporter = "7-" + person
+			}
+		}
+		ruling := Ruling{Seq: 1, At: at(49.9), FromEpoch: firstEpoch + epochs - 1, Action: Resolve, Events: []string{"E-1"}}
+		r.Rulings, r.Steps[epochs-1].Value.Rulings = []Ruling{ruling}, []Ruling{ruling}
+		a.Asked = Query{Kind: "gas", K: 1}
+		a.Query = a.Asked
+		violations := Judge(r).Violations
+		hides := func(v Violation) bool { return v.Promise == OnDemand && strings.Contains(v.Detail, "leaves out Alpha") }
+		if slices.ContainsFunc(violations, hides) == excused {
+			t.Errorf("having written in %q: %v", wroteIn, violations)
+		}
+	}
+}
+
 // Alpha is resolved in the sixth epoch, whose window begins with the fifth, and is missing from the last ranking.
 func TestPeopleWhoHadJustLeftTheWindowAtARulingAreNew(t *testing.T) {
 	for wroteIn, excused := range map[string]bool{"4-": true, "3-": false} {

@@ -86,7 +86,9 @@ func (j *judge) checkMissions() {
 			case row.Reported:
 				state = "closed"
 			}
-			if j.verdict.Missions++; row.State != state || row.Owner != owner {
+			if !row.Reported && !row.WroteAgain {
+				j.fail(Called, "%s reported %s, and that spared %s, which had no news", m.Crew, m.Report, row.Call)
+			} else if j.verdict.Missions++; row.State != state || row.Owner != owner {
 				j.fail(Called, "after %s reported %s, %s has %+v at %s, and not %s with the owner %q", m.Crew, m.Report, r.Hub, row, clock(r.At), state, owner)
 			}
 		}

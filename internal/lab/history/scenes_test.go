@@ -36,6 +36,7 @@ func TestADangerMustOutlastACrewsReport(t *testing.T) {
 		{"rescued", MissionRow{State: "closed", Owner: "Boat"}, 1},
 		{"rescued", MissionRow{State: "closed", Owner: "Boat", Reported: true, WroteAgain: true}, 1},
 		{"rescued", MissionRow{State: "closed", Owner: "Boat", Reported: true, WroteAgain: true, Others: 1}, 0},
+		{"rescued", MissionRow{State: "acknowledged", Owner: "Boat"}, 1},
 		{"nobody-found", MissionRow{State: "open", Reported: true}, 0},
 		{"nobody-found", MissionRow{State: "open", Owner: "Boat", Reported: true}, 1},
 	} {

@@ -65,7 +65,9 @@ func TestAReportThatHasCountedMayComeBackAged(t *testing.T) {
 		wrong      bool
 	}{
 		"aged":             {1, 1, 10*epochs - 15, false},
-		"down to 1":        {2, 1, 10*epochs - 15, false},
+		"down to 1":        {2, 1, 10*epochs - 25, false},
+		"just past a cut":  {2, 1, 10*epochs - 19.5, false},
+		"an epoch too old": {2, 1, 10*epochs - 15, true},
 		"at its old value": {1, 0, 10*epochs - 15, true},
 		"for no reason":    {0, 1, 10*epochs - 15, true},
 		"beyond its age":   {2, 1, 10*epochs - 5, true},

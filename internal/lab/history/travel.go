@@ -173,7 +173,7 @@ func (j *judge) checkAged(e entry, c Carried) {
 	aged := map[string]bool{}
 	for _, l := range j.Lines {
 		// Latest may lie just past the report's cut.
-		age := e.Epoch - l.Origin.Latest.UnixMilli()/j.Settings.EpochMs + 1
+		age := e.Epoch - l.Origin.Latest.Add(-min(j.epsilon(), j.Settings.Epoch())).UnixMilli()/j.Settings.EpochMs
 		isHome := l.Cloudlet == c.CountedBy && strings.HasPrefix(l.Origin.ID, l.Cloudlet+":")
 		if isHome && c.has(l.Origin.ID) && !l.Origin.Latest.IsZero() && age >= int64(c.Aged) && j.mayHaveCounted(l) {
 			aged[l.Origin.ID] = true

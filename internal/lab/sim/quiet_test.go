@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/fleet"
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
 )
@@ -88,6 +90,18 @@ func TestAThinLoadCostsFewerBytesAsVotes(t *testing.T) {
 	}
 	if 3*packets[false] > 2*packets[true] {
 		t.Errorf("quiet cloudlets take %d bytes, and busy ones %d", packets[false], packets[true])
+	}
+}
+
+// Its form and its calls read by the vocabulary of its standing fetch. While that is the old one, the hub asks for each cut's votes a second time.
+func TestAQuietCloudletGoesOverToANewGazetteer(t *testing.T) {
+	t.Parallel()
+	s := thin(t, 4)
+	first := s.Rules.Settings.EpochOf(s.Reports[0].Received)
+	s.Gazetteers = []Gazetteer{{At: s.Rules.Settings.End(first).Add(time.Minute), Places: []rules.Place{{Name: "Finch Wharf", At: geo.FromDegrees(29, -90)}}}}
+	result := mustRun(t, s)
+	if last, asked := inEpoch(s, result, 3)[0], result.Traffic[first+3].Requests; last.Quiet != len(s.Fleet.Producers) || asked > 0 {
+		t.Errorf("two epochs after a new gazetteer, %d are quiet, and their questions take %d bytes", last.Quiet, asked)
 	}
 }
 

@@ -15,6 +15,7 @@ func (h *hub) standBy(setup *rounds.Config) {
 	for _, p := range h.world.Fleet.Producers {
 		h.briefings[p.ID] = map[string][]byte{}
 	}
+	setup.StandsBy = func(string) bool { return false } // The model has no knocks.
 	setup.Brief = func(id, key string, data []byte) {
 		if h.world.reachesSuccessor() {
 			h.briefings[id][key] = data

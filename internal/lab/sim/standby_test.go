@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/workload"
 	"crest/internal/workload/generate"
 )
 
@@ -34,4 +38,49 @@ func TestCopiesAndBriefingsThatAreMissingOrStaleChangeNoRanking(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// unevenFailover has a light fleet, in which the first cloudlet takes an eighth of the reports on 64 kbit/s. Its third ranking
+// must look closer at a leak that has just begun, and the leader dies at that cut.
+func unevenFailover(t *testing.T) Scenario {
+	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 100, ReportsPerHour: 24_000, Duration: 3 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 6
+	s := withDistricts(t, o)
+	s.Fleet.Producers[0].Kbps = 64
+	for i := 0; i < len(s.Reports); i += 8 {
+		s.Reports[i].Producer = s.Fleet.Producers[0].ID
+	}
+	addLeak(&s, 3*epoch-2*time.Second, 300, nil, "p097", "p098", "p099")
+	first, _ := s.span()
+	s.Standby, s.Failovers = true, []time.Time{s.Rules.Settings.End(first + 2)}
+	return s
+}
+
+// waitsForALink returns an error unless that ranking is complete as soon as the new leader is elected.
+func waitsForALink(t *testing.T, s Scenario) error {
+	if ranked := inEpoch(s, mustRun(t, s), 2)[0]; !ranked.Complete || delay(ranked) > 1250*time.Millisecond {
+		return fmt.Errorf("it took %v with %d quiet, lacking %v: %s", delay(ranked), ranked.Quiet, ranked.Missing, ranked.Effort.Timeline())
+	}
+	return nil
+}
+
+func TestANewLeaderOfALightFleetWaitsForNoLinkThoughOneCloudletIsHeavy(t *testing.T) {
+	t.Parallel()
+	if err := waitsForALink(t, unevenFailover(t)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The surge is too much to send as votes, so the cloudlet is busy at the failover.
+func TestANewLeaderWaitsForNoLinkThoughOneCloudletHasHadASurge(t *testing.T) {
+	t.Parallel()
+	s := unevenFailover(t)
+	surge := s.Reports[len(s.Reports)/2]
+	surge.Producer = "p000"
+	for i := range 5000 {
+		surge.ID, surge.Reporter = fmt.Sprint("surge-", i), fmt.Sprint("surge-", i)
+		s.Reports = append(s.Reports, surge)
+	}
+	slices.SortStableFunc(s.Reports, func(a, b workload.Line) int { return a.Received.Compare(b.Received) })
+	knownbug.Always(t, "busy-cloudlet-slows-a-failover", waitsForALink(t, s))
 }

@@ -73,7 +73,7 @@ var kinds = []kind{
 	{name: "hub-full-disk", part: hub, simulated: true, fillsDisk: true, epochs: 3, inflict: fillDisk(hub)},
 	{name: "leader-starved", part: hub, aim: leaderAtCut, simulated: true, epochs: 8, inflict: (*rig).starve},
 	{name: "half-dark", part: uplink, aim: half, simulated: true, epochs: 8, inflict: shaped(cut)},
-	{name: "receiver-down", part: uplink, simulated: true, epochs: 2, inflict: (*rig).failReceiver},
+	{name: "receiver-down", part: uplink, simulated: true, outside: true, epochs: 2, inflict: (*rig).failReceiver},
 	{name: "surge", part: uplink, simulated: true, epochs: 0.5, inflict: (*rig).surge},
 	{name: "site-lost", part: hub, aim: leaderAtCut, replicated: true, simulated: true, losesDisk: true, epochs: 3, inflict: (*rig).loseSite},
 	{name: "successor-lost", part: hub, aim: leaderAtCut, replicated: true, simulated: true, epochs: 2, prelude: (*rig).restartFollower, inflict: kill(hub)},

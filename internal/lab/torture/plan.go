@@ -52,6 +52,8 @@ type kind struct {
 	simulated bool
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
+	// outside means that it strikes no node, and so excuses none.
+	outside bool
 	// These are as in history.Fault.
 	losesDisk, fillsDisk bool
 	// travels means that it needs two cloudlets with mirrors.
@@ -286,6 +288,8 @@ func (g *rig) strike(ctx context.Context, number int, k kind, b blow, start time
 		fault.Nodes = g.record.Hubs
 	} else if k.aim == meshed {
 		fault.Nodes = g.mesh()
+	} else if k.outside {
+		fault.Nodes = nil
 	}
 	if err := k.inflict(g, ctx, b); err != nil {
 		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)

@@ -105,7 +105,7 @@ func (r rescue) byCrew(ctx context.Context) {
 	mission := history.Mission{Crew: crew, Report: []string{"rescued", "rescued", "nobody-found"}[chance/3%3]}
 	covered := r.reportAsCrew(ctx, token, callers, &mission)
 	if r.home.links.Set(r.home.shape); len(covered) == 0 {
-		return
+		callers = nil // What the crew was shown is judged all the same.
 	}
 	for _, caller := range callers {
 		reported, wroteAgain := slices.Contains(covered, caller.call), caller.call == writer.call

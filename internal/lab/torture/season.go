@@ -149,7 +149,8 @@ func (s *season) submit(ctx context.Context, at *station, r map[string]any, w *h
 	_ = form.Close()
 	for w.Sent = time.Now(); ctx.Err() == nil; sleep.For(ctx, time.Second) {
 		answer, _, _ := s.roundTrip(ctx, http.MethodPost, at.process.URL+"/v1/reports", http.Header{"Content-Type": {form.FormDataContentType()}}, bytes.NewReader(body.Bytes()))
-		if w.Untimed = w.Untimed || answer.StatusCode != http.StatusCreated && answer.StatusCode/100 == 2; answer.StatusCode/100 == 2 { // Held, or saved by an earlier try.
+		if answer.StatusCode/100 == 2 {
+			w.Untimed, w.Retried = answer.StatusCode == http.StatusAccepted, answer.StatusCode == http.StatusOK
 			w.Saved, w.SaidReal, w.Cloudlet = time.Now(), answer.Header.Get("Crest-Exercise") == "", at.ID
 			note(s.run, &s.Words, *w)
 			return

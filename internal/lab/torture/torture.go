@@ -1,10 +1,3 @@
-// Package torture makes the records that package history judges. It loads a
-// cluster with reports and rulings, reads everything that its hubs publish,
-// and, if it runs the cluster itself, injects seeded faults.
-//
-// A seed fixes the workload and the plan of faults. On real processes the timing
-// is real, so a failure may need a few runs to show again. Package whole runs
-// the same torture in virtual time, where a seed fixes everything.
 package torture
 
 import (

@@ -15,34 +15,57 @@ import (
 	"crest/internal/lab/history"
 )
 
-// failReceiver adds a webhook whose receiver is down for a while. Whatever the hubs go through meanwhile,
-// it must then hear of each event of the newest ranking. A hub may lose the webhook only along with other decisions.
+// receiver is a webhook's, and is down until upAt.
+type receiver struct {
+	upAt time.Time
+	// heard has the IDs of events, and refused those of the pushes that have yet to come again.
+	heard, refused sync.Map
+}
+
+func (h *receiver) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	var push struct{ Data struct{ ID string } }
+	if h.refused.Store(r.Header.Get("Webhook-Id"), true); time.Now().Before(h.upAt) || json.NewDecoder(r.Body).Decode(&push) != nil {
+		panic(http.ErrAbortHandler)
+	}
+	h.heard.Store(push.Data.ID, true)
+	h.refused.Delete(r.Header.Get("Webhook-Id"))
+}
+
+func (h *receiver) hasAll(events []history.Event) bool {
+	for range h.refused.Range {
+		return false
+	}
+	return time.Now().After(h.upAt) && !slices.ContainsFunc(events, func(e history.Event) bool { _, ok := h.heard.Load(e.ID); return !ok })
+}
+
+// failReceiver adds a webhook whose receiver is down for a while. Whatever the hubs go through meanwhile, it must then get
+// each push that it has refused, and hear of each event of the newest ranking. Only a restore may lose the webhook or its queue.
 func (g *rig) failReceiver(ctx context.Context, b blow) error {
-	var heard sync.Map
-	upAt, name := time.Now().Add(b.length), fmt.Sprintf("receiver-%08x", b.dice.Uint32())
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var push struct{ Data struct{ ID string } }
-		if time.Now().Before(upAt) || json.NewDecoder(r.Body).Decode(&push) != nil {
-			panic(http.ErrAbortHandler)
-		}
-		heard.Store(push.Data.ID, true)
-	}))
-	defer receiver.Close()
-	isUnheard := func(e history.Event) bool { _, ok := heard.Load(e.ID); return !ok }
-	for ctx.Err() == nil {
+	h, name := &receiver{upAt: time.Now().Add(b.length)}, fmt.Sprintf("receiver-%08x", b.dice.Uint32())
+	server := httptest.NewServer(h)
+	defer server.Close()
+	for restores, adds := 0, 0; ctx.Err() == nil; sleep.For(ctx, g.epoch()/10) {
 		g.decisions.RLock()
+		if now := len(g.record.Restores); now != restores {
+			restores, adds = now, 0
+			h.refused.Clear()
+		}
 		var listed struct{ Webhooks []struct{ Name string } }
 		if !g.request(ctx, http.MethodGet, "/v1/webhooks", "", []byte{}, &listed) || !slices.Contains(listed.Webhooks, struct{ Name string }{name}) {
-			_, _ = g.onFolder(ctx, "webhook", "add", receiver.URL, "--name", name) // The next turn shows whether it is there.
+			if _, err := g.onFolder(ctx, "webhook", "add", server.URL, "--name", name); err == nil { // Otherwise the next turn shows whether it is there.
+				adds++
+			}
 		}
 		g.decisions.RUnlock()
-		if latest := g.newest(); time.Now().After(upAt) && latest != nil && !slices.ContainsFunc(latest.Events, isUnheard) {
+		if adds > 1 {
+			return errors.New("the hubs lost a webhook without a restore")
+		}
+		if latest := g.newest(); latest != nil && h.hasAll(latest.Events) {
 			g.decisions.RLock()
 			defer g.decisions.RUnlock()
 			_, _ = g.onFolder(ctx, "webhook", "remove", name) // One that stays is a dead receiver, which must delay nothing.
 			return nil
 		}
-		sleep.For(ctx, g.epoch()/10)
 	}
-	return errors.New("a webhook was never told of some ranked events")
+	return errors.New("a webhook never got some refused pushes, or was never told of some ranked events")
 }

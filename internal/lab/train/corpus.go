@@ -1,5 +1,3 @@
-// Package train makes the weights of package sense, and scores a reader against
-// labelled messages.
 package train
 
 import (

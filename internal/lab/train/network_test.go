@@ -142,7 +142,7 @@ func TestTheBuiltInNetworkFitsItsConversations(t *testing.T) {
 		talks[i].Replies = slices.DeleteFunc(talks[i].Replies, func(r Reply) bool { return Message{Text: r.Text}.hasSlots() })
 	}
 	if s := NewJudge(sense.Builtin()).ScoreTalks(talks); s.Heard.Value() < 0.85 || s.Ended.Value() > 0.01 {
-		t.Errorf("train the network again, as docs/reading.md says: %v", s)
+		t.Errorf("train the network again, as doc.go says: %v", s)
 	}
 }
 

@@ -51,7 +51,7 @@ func TestTrainingBeatsTheLexiconOnOtherMessages(t *testing.T) {
 func TestTheBuiltInWeightsFitTheCorpus(t *testing.T) {
 	s := NewJudge(sense.Builtin()).Score(mustCorpus(t))
 	if s.Counted.Value() < 0.98 || s.RightKind.Value() < 0.97 || s.FalseCounts.Value() > 0.03 || s.DangerRecall.Value() < 0.99 {
-		t.Errorf("train the model again, as docs/reading.md says:\n%v", s)
+		t.Errorf("train the model again, as doc.go says:\n%v", s)
 	}
 }
 
@@ -137,7 +137,7 @@ func TestThePairsAreThoseOfTheCorpus(t *testing.T) {
 	files, err := Pairs()
 	for _, l := range gloss.All() {
 		if err != nil || !strings.HasSuffix(l.Source, files[l.Code+".pairs"]) {
-			t.Errorf("count the pairs of %s again, as docs/reading.md says: %v", l.Code, err)
+			t.Errorf("count the pairs of %s again, as doc.go says: %v", l.Code, err)
 		}
 	}
 }

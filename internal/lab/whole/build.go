@@ -1,13 +1,3 @@
-// Package whole runs a torture of the real programs in one process and in virtual time, so that a seed replays it.
-//
-// The simulator is crest itself, with three additions that only Build makes:
-//
-//	overlay  changes Go's runtime, so that the seed decides the order of all goroutines
-//	host     answers system calls from memory: processes, files, sockets and clocks
-//	inside   runs package torture as the first process, and has package history judge its record
-//
-// So the nodes, the operator's commands, the faults and the judge are those of a real torture.
-// A simulation has one core that takes no time. It sees no data race. Only a starved hub's steps take time.
 package whole
 
 import (

@@ -191,8 +191,9 @@ func (a *Account) StretchGrace(size int) {
 	if !c.refused || c.holds() || c.earlier == 0 || isAhead(a.lossEnds) {
 		return
 	}
-	lacking := int64(size) - a.claimRoom(Control)
-	if lacking > 0 && lacking <= c.graceUsed.used() && c.surcharge(lacking)+int64(size) <= a.windowRoom(Control) {
+	// The price is paid from what is free, so the grace alone must hold the packet.
+	lacking := int64(size) - (c.grace - c.graceUsed.used())
+	if int64(size) > a.claimRoom(Control) && lacking <= c.graceUsed.used() && c.surcharge(lacking)+int64(size) <= a.windowRoom(Control) {
 		a.epoch.count(c.surcharge(lacking), 0)
 		c.graceUsed.takeBack(lacking)
 	}

@@ -90,6 +90,15 @@ func (l *Lane) Probe(now time.Time, urgent bool) {
 	}
 }
 
+// Repeat sends each urgent segment once more, as a spare piece, if all of its pieces have left and no timeout has passed.
+func (l *Lane) Repeat(now time.Time) {
+	for _, f := range l.out.flights {
+		if f.urgent && len(f.pieces) == 0 && !l.Retrying() {
+			f.pieces, f.dueAt = []Piece{f.whole}, now
+		}
+	}
+}
+
 // Resume has a lane that has given up resending probe at once, since the link has healed.
 func (l *Lane) Resume() { l.out.resume() }
 

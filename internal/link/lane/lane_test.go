@@ -305,3 +305,32 @@ func TestASegmentThatIsLostTwiceIsNotStarvedByNewOnes(t *testing.T) {
 	}
 	t.Errorf("the first message has not come in ten turns, of which it had %d", copies)
 }
+
+// The rest of the pieces wait for a budget. A cloudlet would take the silence for a lost hub, and pay for another link.
+func TestThePeerOwesNothingForSomePiecesOfASegment(t *testing.T) {
+	for _, followsAnother := range []bool{false, true} {
+		l, peer, now := newLane(), newLane(), time.Unix(1, 0)
+		if followsAnother {
+			_ = l.Queue([]byte("plain"), false)
+			p, _ := l.Emit(now, MaxPacket)
+			_, _ = peer.Absorb(now, p)
+		}
+		_ = l.Queue(make([]byte, 900), true)
+		if p, _ := l.Emit(now, MaxPacket); p.Piece.Need < 2 {
+			t.Fatalf("one piece is enough: %+v", p.Piece)
+		}
+		if now = now.Add(2 * ackDelay); followsAnother {
+			ack, _ := peer.Emit(now, 0)
+			_, _ = l.Absorb(now, ack)
+		}
+		if since := l.Unanswered(); !since.IsZero() {
+			t.Errorf("after another segment: %t; an answer is owed since %v", followsAnother, since)
+		}
+		for l.Backlog() > 0 {
+			l.Emit(now, MaxPacket)
+		}
+		if since := l.Unanswered(); !since.Equal(now) {
+			t.Errorf("after another segment: %t; once all pieces have gone, an answer is owed since %v", followsAnother, since)
+		}
+	}
+}

@@ -95,6 +95,13 @@ func (o Options) quickBytes() int {
 
 func (s *sender) awaiting() bool { return s.asked != 0 || len(s.flights) > 0 }
 
+// noteDebt starts the wait for an answer, if the peer has all that it needs to give one. Some pieces of a segment draw none.
+func (s *sender) noteDebt(now time.Time) {
+	if s.asked != 0 || slices.ContainsFunc(s.flights, func(f *flight) bool { return f.needed == 0 }) {
+		s.owedSince = Earlier(s.owedSince, now)
+	}
+}
+
 // stalled reports whether the peer has been silent for so long that data waits for a sign of life.
 func (s *sender) stalled() bool { return s.timeouts > dataProbes }
 
@@ -246,7 +253,7 @@ func (s *sender) sent(now time.Time, p *Packet) {
 		s.ask, s.asked = false, p.Number
 	}
 	s.stamps = append(s.stamps[max(len(s.stamps)-2*span, 0):], stamp{p.Number, now, s.idleAt, s.Line.Mark(), size + s.Overhead, s.timeouts > 0 && p.Piece != nil})
-	s.owedSince = Earlier(s.owedSince, now)
+	s.noteDebt(now)
 	s.armProbe(s.idleAt)
 }
 
@@ -362,7 +369,7 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 	}
 	s.timeouts, s.owedSince, s.probeAt = 0, time.Time{}, time.Time{}
 	if s.awaiting() {
-		s.owedSince = now
+		s.noteDebt(now)
 		s.armProbe(now)
 		if s.hurried() || s.limit > 0 {
 			s.armProbe(s.idleAt)

@@ -207,12 +207,17 @@ func (f *Flow) Emit(now time.Time, l *lane.Lane, r Rank, room int) (p *lane.Pack
 }
 
 // MaySend reports whether a packet may leave now. If not, the flow waits for its turn.
-func (f *Flow) MaySend(now time.Time, r Rank) bool {
+func (f *Flow) MaySend(now time.Time, r Rank) bool { return f.maySend(now, r, false) }
+
+// HasTurn is MaySend for a flow that waits for its turn even on an idle line. Flows that ask at one moment could else all find that idle, before any has sent.
+func (f *Flow) HasTurn(now time.Time, r Rank) bool { return f.maySend(now, r, true) }
+
+func (f *Flow) maySend(now time.Time, r Rank, othersFirst bool) bool {
 	x := f.exit
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	hasTurn := x.turn.flow == f && r <= x.turn.rank && x.turn.bytes > 0
-	othersFirst := !f.queue.isEmpty() || !x.wakeAt.IsZero() && !x.wakeAt.After(now)
+	othersFirst = othersFirst || !f.queue.isEmpty() || !x.wakeAt.IsZero() && !x.wakeAt.After(now)
 	if (hasTurn || !othersFirst && !f.freeAt().After(now)) && !x.isMuted() {
 		if f.setAside.rank == r {
 			f.setAside = ticket{}

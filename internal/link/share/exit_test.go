@@ -167,3 +167,28 @@ func TestOtherTrafficLeavesTheFlowsTheirTurnsAfterTheRateHasFallen(t *testing.T)
 		t.Errorf("a flow had %d turns in 3 s", turns)
 	}
 }
+
+func TestFlowsThatAskAtOneMomentForTheirTurnsGoOneByOne(t *testing.T) {
+	now, wakeAt := start, time.Time{}
+	x := NewExit(1000, func(at time.Time) { wakeAt = at })
+	var flows [3]*Flow
+	var sentAt []time.Time
+	for i := range flows {
+		flows[i] = x.Join("", 0, func() {
+			if flows[i].HasTurn(now, Ranking) {
+				flows[i].Sent(now, 5000)
+				sentAt = append(sentAt, now)
+			}
+		})
+		if flows[i].HasTurn(now, Ranking) {
+			t.Fatalf("flow %d may go before the others have been counted", i)
+		}
+	}
+	for !wakeAt.IsZero() {
+		now, wakeAt = wakeAt, time.Time{}
+		x.Serve(func() time.Time { return now })
+	}
+	if len(sentAt) != len(flows) || sentAt[2].Sub(sentAt[1]) < 5*time.Second {
+		t.Errorf("they sent at %v", sentAt)
+	}
+}

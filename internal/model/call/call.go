@@ -301,6 +301,10 @@ func (c *Cursor) Advance(b *Batch) {
 			c.Marks[level] = was
 		}
 	}
+	// The hubs forget a stub that is lost. If another folder of that cloudlet has the message, it must not go on from beyond it.
+	if slices.ContainsFunc(b.Stubs, func(s Stub) bool { return s.Lost }) {
+		clear(c.Marks[1:])
+	}
 	if b.Through.Seq > c.Reread.Seq {
 		c.Reread = Mark{}
 	}

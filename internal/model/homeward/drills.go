@@ -13,8 +13,9 @@ func IsOfAnEndedDrill(d *call.Decision, operations operation.List) bool {
 	return operations.WasDrill(d.Site, d.At) || d.Head != nil && isPlayed(d.Head.Producer, &d.Head.Call, operations)
 }
 
+// isPlayed is false of a held call, whose disk may not have known of the drill.
 func isPlayed(producer string, c *call.Call, operations operation.List) bool {
-	return operations.WasDrill(cmp.Or(c.Origin.Producer, producer), c.Received)
+	return c.Seq != 0 && operations.WasDrill(cmp.Or(c.Origin.Producer, producer), c.Received)
 }
 
 // Outlasts reports whether news that the hubs lack still means something in the running operation, given that operation's first epoch.

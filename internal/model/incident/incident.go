@@ -1,7 +1,3 @@
-// Package incident keeps each event that was ever ranked or pinned, and each responder's report, in sight until a person closes it.
-//
-// An incident is a function of the hubs' record, so it follows merges and splits, and their undoing. In doubt, it is open.
-// Its history is a set of steps that only grows, and only a person closes it. replay.go has the rules.
 package incident
 
 import (

@@ -3,6 +3,8 @@ package operation
 import (
 	"slices"
 	"time"
+
+	"crest/internal/model/call"
 )
 
 // Order tells a cloudlet of the operations, as a dispatch. It answers with a Reply once it works in the last.
@@ -24,13 +26,36 @@ type Handover struct {
 	Hash uint64 `json:"hash,omitempty"`
 	// Carried are the messages of the calls that go on in the next operation.
 	Carried []uint64 `json:"carried,omitempty"`
+	// Unfetched gives the origins of the possible pleas that go on too, and whose texts the hubs lack.
+	Unfetched call.Stubs `json:"unfetched,omitempty"`
+}
+
+// Warning says which reports a cloudlet saved while its form did not say that a drill is one. Those are real.
+type Warning struct {
+	// Unwarned is the last report before the form said so.
+	Unwarned uint64 `json:"unwarned,omitempty"`
+	// Relapses give the first and last seq of later ones, which a new or older disk held until its mirror told it of the drill.
+	Relapses [][2]uint64 `json:"relapses,omitempty"`
+}
+
+// Missed reports whether a seq is one of those.
+func (w Warning) Missed(seq uint64) bool {
+	return seq <= w.Unwarned || slices.ContainsFunc(w.Relapses, func(r [2]uint64) bool { return r[0] <= seq && seq <= r[1] })
+}
+
+// LastMissed returns the highest of them.
+func (w Warning) LastMissed() uint64 {
+	last := w.Unwarned
+	for _, r := range w.Relapses {
+		last = max(last, r[1])
+	}
+	return last
 }
 
 // Progress is how far one node has followed a List.
 type Progress struct {
 	Running ID `json:"running"`
-	// Unwarned, in a drill, is the last report that a cloudlet saved before its form said so.
-	Unwarned uint64 `json:"unwarned,omitempty"`
+	Warning
 	// Erased are the purged operations of which it holds nothing.
 	Erased []ID `json:"erased,omitempty"`
 }
@@ -45,7 +70,7 @@ func (p Progress) Covers(l List) bool {
 
 // Equal reports whether two say the same.
 func (p Progress) Equal(other Progress) bool {
-	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Erased, other.Erased)
+	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Relapses, other.Relapses) && slices.Equal(p.Erased, other.Erased)
 }
 
 // Reply is a cloudlet's answer to an Order.

@@ -4,8 +4,10 @@
 package plight
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -77,6 +79,11 @@ func (p Plight) Urgency() (points int) {
 	}
 	people := min(max(p.People, 1), countedPeople)
 	return points + int(pointsPerDoubling*math.Log2(float64(people))) + int(min(p.WaterCm, overheadCm))/cmPerPoint
+}
+
+// IsGraverThan goes by the gravest sign, and then by Urgency. So one person who is not breathing comes before many who are trapped.
+func (p Plight) IsGraverThan(other Plight) bool {
+	return cmp.Or(bits.TrailingZeros8(uint8(other.signs()))-bits.TrailingZeros8(uint8(p.signs())), p.Urgency()-other.Urgency()) > 0
 }
 
 // Reasons gives what Urgency counts, in a commander's words.

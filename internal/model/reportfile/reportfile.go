@@ -1,11 +1,3 @@
-// Package reportfile reads a file of reports in any form that package table
-// takes: a spreadsheet, the export of a survey or 311 system, a workload, or
-// crest's own export. Every command that takes such a file reads it here.
-//
-// Reading has two steps. File.Guess looks at the names and at all cells, and proposes a Mapping,
-// in which whatever it cannot tell is Undecided. A follower then reads each row as the Mapping
-// says, and guesses nothing. A Mapping that the user gives takes the place of the guess. The
-// files guess*.go hold the first step, follow*.go the second, and words/ what names and cells mean.
 package reportfile
 
 import (

@@ -184,9 +184,10 @@ func (m *Message) objections(as call.Role, before uint64) (marks []Mark) {
 	return marks
 }
 
-// Disputed reports whether someone must look at a row's decisions, because nobody has decided since they were at odds across a cut, or
+// Disputed reports whether someone must look at a row's decisions, because no commander has decided since they were at odds across a cut, or
 // lapsed in a restore. It takes one mark of each, on any of the row's messages. Two are at odds if they leave different states, or if clash says so of their keys.
-func Disputed(marks []Mark, clash func(a, b uint64) bool) bool {
+// clash is asked about every such pair that no commander has seen. isCrews tells a crew's report, which settles nothing.
+func Disputed(marks []Mark, isCrews func(key uint64) bool, clash func(a, b uint64) bool) (disputed bool) {
 	var row Message
 	for _, mark := range marks {
 		mark.As = call.Filed
@@ -194,25 +195,24 @@ func Disputed(marks []Mark, clash func(a, b uint64) bool) bool {
 	}
 	h := row.hearingOf(call.Filed, math.MaxUint64)
 	wereSeen := func(i, j int) bool {
-		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.Knows(h[i].Mark) && later.Knows(h[j].Mark) })
+		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.Knows(h[i].Mark) && later.Knows(h[j].Mark) && !isCrews(later.Key) })
 	}
 	for i, a := range h {
-		isLast := !wereSeen(i, i)
-		if isLast && (a.Lapsed || a.closes()) && h.state() != call.Closed {
-			return true
-		}
+		// A crew may report on a closed call that its caller has reopened, with no cut at all.
+		isLast := !slices.ContainsFunc(h[i+1:], func(later heard) bool { return later.Knows(a.Mark) })
+		disputed = disputed || (a.Lapsed && !wereSeen(i, i) || a.closes() && isLast) && h.state() != call.Closed
 		for j := i + 1; j < len(h); j++ {
 			b := h[j]
 			if acrossACut := b.isPartedFrom(a.Mark) && !b.Knows(a.Mark); !acrossACut || wereSeen(i, j) {
 				continue
 			}
-			leaveOtherStates := isLast && !wereSeen(j, j) && a.State != b.State
-			if bothCount := !a.undone && !b.undone; leaveOtherStates || bothCount && clash(a.Key, b.Key) {
-				return true
+			leaveOtherStates := a.State != b.State && !wereSeen(i, i) && !wereSeen(j, j)
+			if bothCount := !a.undone && !b.undone; bothCount && clash(a.Key, b.Key) || leaveOtherStates {
+				disputed = true
 			}
 		}
 	}
-	return false
+	return disputed
 }
 
 // IsClosedApart reports whether a call is closed, and only cut-off nodes have decided on it.

@@ -2,6 +2,7 @@ package scene
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -31,11 +32,27 @@ type Member struct {
 	// Open is false once it is acknowledged.
 	Open  bool
 	Owner string
+	// Rivals are the teams that were sent to it from the two sides of a cut, until a commander has seen that.
+	Rivals []string
 	// Unread means that it has something which no commander has seen: a message, a conflict, or a crew's word that nobody was found.
 	Unread bool
+	// News is zero unless it is Unread for a message.
+	News News
 	// Report is its crew's last, which was made at the Unix millisecond Reported.
 	Report   call.Report
 	Reported uint64
+}
+
+// News sums up the messages of a row that no commander has seen.
+type News struct {
+	// Points is their urgency by themselves, and At the Unix millisecond of the gravest.
+	Points int
+	At     uint64
+}
+
+// Rank puts the gravest news first, and then the newest. Old news that nobody reads must not keep new news out of sight.
+func (n News) Rank(row uint64) Rank {
+	return Rank{Urgency: n.Points, Since: math.MaxUint64 - n.At, Row: row}
 }
 
 func (m *Member) compareAge(other *Member) int {
@@ -70,7 +87,7 @@ type Scene struct {
 	// Members has the best placed first.
 	Members []*Member
 	Oldest  *Member
-	// Teams are the members' owners, each once, by the age of their calls.
+	// Teams are the members' owners and their rivals, each once, by the age of their calls.
 	Teams []string
 	Open  bool
 	// News means that it has a team, and that a commander must look at it again.
@@ -82,8 +99,10 @@ func newScene(members []*Member) *Scene {
 	s, reported := &Scene{Members: members}, uint64(0)
 	for _, m := range slices.SortedFunc(slices.Values(members), (*Member).compareAge) {
 		s.Oldest, s.Open, s.News = cmp.Or(s.Oldest, m), s.Open || m.Open, s.News || m.Unread
-		if m.Owner != "" && !s.Has(m.Owner) {
-			s.Teams = append(s.Teams, m.Owner)
+		for _, team := range append([]string{m.Owner}, m.Rivals...) {
+			if team != "" && !s.Has(team) {
+				s.Teams = append(s.Teams, team)
+			}
 		}
 		if m.Reported > reported {
 			s.Report, reported = m.Report, m.Reported
@@ -130,6 +149,11 @@ func (s *Scene) RankAt(now time.Time) Rank {
 	}
 	best.Since, best.Row = s.Oldest.Since, s.Oldest.Row
 	return best
+}
+
+// WithGravestNews returns the member with the gravest news, or any if none has a message that is unread.
+func (s *Scene) WithGravestNews() *Member {
+	return slices.MinFunc(s.Members, func(a, b *Member) int { return a.News.Rank(a.Row).Compare(b.News.Rank(b.Row)) })
 }
 
 // Plight returns the gravest that any member says in each respect, and how many of them give a number of people.

@@ -61,6 +61,7 @@ func TestEachFaultIsNamedWithItsLine(t *testing.T) {
 	}{
 		{cloudlet, `"budget_bytes"`, `"buget_bytes"`, "correct it to one of budget_bytes,"},
 		{hub, `"kbps"`, `"kpbs"`, `no setting "kpbs"`},
+		{hub, `"witness"`, `"witnes"`, `one of addresses, `},
 		{cloudlet, `"kbps": 64`, `"kbps": "64"`, "a number, without quotes"},
 		{cloudlet, `"kbps": 64`, `"kbps": 64, "kbps": 6`, "keep one"},
 		{cloudlet, `"kbps": 64`, `"kbps": 64,`, "comma"},

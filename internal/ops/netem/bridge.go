@@ -42,7 +42,12 @@ type path struct {
 
 // NewBridge starts a bridge from the site behind one line to an address behind another. The delay is one way.
 func NewBridge(from, to *Line, delay time.Duration, address string) (*Bridge, error) {
-	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	return NewBridgeAt("127.0.0.1:0", from, to, delay, address)
+}
+
+// NewBridgeAt is NewBridge, for a bridge that listens at a given address.
+func NewBridgeAt(listen string, from, to *Line, delay time.Duration, address string) (*Bridge, error) {
+	listener, err := net.Listen("tcp4", listen)
 	if err != nil {
 		return nil, fmt.Errorf("emulate the way between hubs: %w", err)
 	}

@@ -42,6 +42,14 @@ func (l *Line) Overflowed(d Direction) int64 {
 	return p.wire.Overflowed()
 }
 
+// Busy reports whether one direction is sending a packet.
+func (l *Line) Busy(d Direction) bool {
+	p := l.pipes[d]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.wire.queued(time.Now())) > 0
+}
+
 // before returns the hop that takes a packet across the line, and then to next.
 func (l *Line) before(d Direction, next hop) hop {
 	return func(data []byte, at time.Time) { l.pipes[d].offer(data, at, next) }

@@ -84,7 +84,9 @@ type Link struct {
 	tcp      *os.File
 	hub      netip.AddrPort
 	cloudlet atomic.Pointer[netip.AddrPort] // where it last sent from
+	lines    []*Line                        // from the cloudlet to the hub
 	ways     [2]hop
+	tap      atomic.Pointer[Tap]
 	meters   [2]meter
 	stopped  chan struct{}
 }
@@ -124,15 +126,33 @@ func start(address netip.AddrPort, shape Shape, seed uint64, shared []*Line) (*L
 		return nil, errors.Join(fmt.Errorf("emulate a link: %w", err), socket.Close(), tcp.Close())
 	}
 	l := &Link{Line: NewLine(shape, shape, seed), socket: socket, tcp: tcp, hub: address, stopped: make(chan struct{})}
-	l.ways = [2]hop{Up: l.deliverUp, Down: l.deliverDown}
-	lines := append([]*Line{l.Line}, shared...)
-	for i := range lines {
-		l.ways[Up] = lines[len(lines)-1-i].before(Up, l.ways[Up])
-		l.ways[Down] = lines[i].before(Down, l.ways[Down])
-	}
+	l.lines = append([]*Line{l.Line}, shared...)
+	l.ways = [2]hop{Up: l.way(Up, nil), Down: l.way(Down, nil)}
 	go l.relay()
 	return l, nil
 }
+
+// way returns the hop that takes a packet across all lines and delivers it. It then calls arrived, unless that is nil.
+func (l *Link) way(d Direction, arrived func(time.Time)) hop {
+	deliver := [2]hop{Up: l.deliverUp, Down: l.deliverDown}[d]
+	way := deliver
+	if arrived != nil {
+		way = func(data []byte, at time.Time) { deliver(data, at); arrived(at) }
+	}
+	for i, line := range l.lines {
+		if d == Up {
+			line = l.lines[len(l.lines)-1-i]
+		}
+		way = line.before(d, way)
+	}
+	return way
+}
+
+// Tap is told of each packet that is sent into a link. What it returns, unless nil, is called if the packet arrives.
+type Tap func(d Direction, ipBytes int, sent time.Time) (arrived func(time.Time))
+
+// SetTap shows the link's packets to a tap from now on.
+func (l *Link) SetTap(tap Tap) { l.tap.Store(&tap) }
 
 // openPort also holds the TCP port of the same number, which refuses every call.
 // A cloudlet whose link is cut tries that, and must not reach another program.
@@ -195,8 +215,11 @@ func (l *Link) relay() {
 			direction = Up
 			l.cloudlet.Store(&from)
 		}
-		at := arrival(control[:controlBytes], time.Now())
-		l.meters[direction].pass(n+HeaderBytes, bytes.Clone(buffer[:n]), at, l.ways[direction])
+		at, way := arrival(control[:controlBytes], time.Now()), l.ways[direction]
+		if tap := l.tap.Load(); tap != nil {
+			way = l.way(direction, (*tap)(direction, n+HeaderBytes, at))
+		}
+		l.meters[direction].pass(n+HeaderBytes, bytes.Clone(buffer[:n]), at, way)
 	}
 }
 

@@ -121,6 +121,15 @@ func (s *Station) Offered(d netem.Direction, from, to time.Time) (bytes int64) {
 	return bytes
 }
 
+// Tap is netem.Link.SetTap for the cloudlet's link to each hub.
+func (s *Station) Tap(tap func(hub int, d netem.Direction, ipBytes int, sent time.Time) (arrived func(time.Time))) {
+	for hub, link := range s.links {
+		link.SetTap(func(d netem.Direction, ipBytes int, sent time.Time) func(time.Time) {
+			return tap(hub, d, ipBytes, sent)
+		})
+	}
+}
+
 // Forget frees the record of what all links carried before t.
 func (r *Rig) Forget(t time.Time) {
 	for _, s := range r.Stations {

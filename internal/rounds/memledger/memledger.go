@@ -97,7 +97,7 @@ func (l *Ledger) SaveMarks(marks map[string]ranking.Mark) {
 	}
 }
 
-// Reopen passes the state and the snapshots through JSON, as a restart does.
+// Reopen passes the state and the snapshots through JSON, as a restart does. The register of IDs is no part of that text, and is put back.
 func (l *Ledger) Reopen() error {
 	var stored struct {
 		State     *step.State
@@ -106,6 +106,9 @@ func (l *Ledger) Reopen() error {
 	data, err := json.Marshal(map[string]any{"State": l.state, "Snapshots": l.snapshots})
 	if err == nil {
 		err = json.Unmarshal(data, &stored)
+	}
+	if stored.State != nil && stored.State.Catalog != nil {
+		stored.State.Catalog.Register = l.state.Catalog.Register
 	}
 	l.state, l.snapshots = stored.State, stored.Snapshots
 	return err

@@ -1,15 +1,3 @@
-// Package closing is the state machine of a resolve or mark-false. Each part of the closed event is in one of three states:
-//
-//	       a partial ranking has it              a complete ranking has it, or every
-//	Out ------------------------------> On trial ---------------------------------> Back
-//	 |  <------------------------------            ranking for ProvingEpochs          ^
-//	 |     the newest ranking lacks it                                                |
-//	 +--------------------------- a complete ranking has it --------------------------+
-//
-// A partial ranking may have the event only because its earlier reporters, or the heavier events, are at missing cloudlets.
-//
-// Package step decides whether a ranking has the event, and commits the states and the announcements that
-// Course.Next gives. Incidents and the list of rulings only follow those.
 package closing
 
 import (

@@ -1,5 +1,3 @@
-// Package feature reads what Step needs from a report: its kinds, its place
-// and the names that it uses.
 package feature
 
 import (

@@ -4,11 +4,12 @@ import (
 	"sync"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 )
 
 // A cloudlet wants each saved report twice: at once, to find calls, and a little later, to count it.
-// The first to read a report leaves the reading here, and the second takes it away.
+// The first to read a report leaves the reading here, and the second takes it away. Its receipt may look at that reading too.
 
 // handoverRoom is how many readings are sure to wait. It is zero but in a cloudlet, where it lasts half a second at full speed.
 var handoverRoom = 0
@@ -17,7 +18,7 @@ var handoverRoom = 0
 // so what a burst leaves behind does not stay.
 type handover struct {
 	mu           sync.Mutex
-	newer, older map[readingKey]Features
+	newer, older map[readingKey]*sharedReading
 	// left counts those that were put in newer.
 	left int
 }
@@ -33,44 +34,62 @@ type readingKey struct {
 	fleet     uint64
 }
 
+// sharedReading is made once, by the first who wants it.
+type sharedReading struct {
+	once     sync.Once
+	features Features
+	doubt    position.Doubt
+	// taken says that one of its two takers has had it. The handover's lock guards it.
+	taken bool
+}
+
 // ExtractSaved is ExtractAt for a report that has been saved. fleet is a hash of where.Fleet.
 func (e *Extractor) ExtractSaved(rep *report.Report, where Where, fleet uint64) Features {
+	return e.readShared(rep, where, fleet, true).features
+}
+
+// PeekSaved is ExtractSaved and Doubt, for a receipt. It leaves the reading to both its takers.
+func (e *Extractor) PeekSaved(rep *report.Report, where Where, fleet uint64) (Features, position.Doubt) {
+	shared := e.readShared(rep, where, fleet, false)
+	return shared.features, shared.doubt
+}
+
+func (e *Extractor) readShared(rep *report.Report, where Where, fleet uint64, takes bool) (shared *sharedReading) {
 	if e.handover == nil || rep.Origin.ID.IsZero() || rep.Origin.ID.Upgraded() {
-		return e.ExtractAt(rep, where)
+		shared = new(sharedReading)
+	} else {
+		shared = e.handover.find(readingKey{rep.Origin.ID, rep.Text, rep.Withdraws, origin(where.Site), where.Site != nil, fleet}, takes)
 	}
-	key := readingKey{rep.Origin.ID, rep.Text, rep.Withdraws, origin(where.Site), where.Site != nil, fleet}
-	f, waited := e.handover.take(key)
-	if !waited {
-		f = e.ExtractAt(rep, where)
-		e.handover.leave(key, f)
-	}
-	return f
+	shared.once.Do(func() {
+		e.readOrRaise(rep, where, func(r *reading, f Features) { shared.features, shared.doubt = f, r.doubt })
+	})
+	return shared
 }
 
 func newHandover() *handover {
 	if handoverRoom == 0 {
 		return nil
 	}
-	return &handover{newer: map[readingKey]Features{}}
+	return &handover{newer: map[readingKey]*sharedReading{}}
 }
 
-func (h *handover) take(key readingKey) (Features, bool) {
+// find returns the reading that waits under a key, or leaves one there that is yet to be made.
+func (h *handover) find(key readingKey, takes bool) *sharedReading {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, waiting := range [...]map[readingKey]Features{h.newer, h.older} {
-		if f, found := waiting[key]; found {
-			delete(waiting, key)
-			return f, true
+	for _, waiting := range [...]map[readingKey]*sharedReading{h.newer, h.older} {
+		if shared := waiting[key]; shared != nil {
+			if shared.taken && takes {
+				delete(waiting, key)
+			}
+			shared.taken = shared.taken || takes
+			return shared
 		}
 	}
-	return Features{}, false
-}
-
-func (h *handover) leave(key readingKey, f Features) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.left++; h.left > handoverRoom {
-		h.newer, h.older, h.left = map[readingKey]Features{}, h.newer, 1
+		h.newer, h.older, h.left = map[readingKey]*sharedReading{}, h.newer, 1
 	}
-	h.newer[key] = f
+	shared := &sharedReading{taken: takes}
+	h.newer[key] = shared
+	return shared
 }

@@ -26,6 +26,11 @@ func TestASharedReadingIsThatOfItsReportAndSite(t *testing.T) {
 				rep = rep.AsWithdrawal()
 			}
 			where := Where{rapid.SampledFrom([]*geo.Point{nil, &shelter, &far}).Draw(t, "site"), fleets[fleet]}
+			if rapid.Bool().Draw(t, "has a receipt") {
+				if got, doubt := e.PeekSaved(rep, where, uint64(fleet)); !reflect.DeepEqual(got, e.ExtractAt(rep, where)) || doubt != e.Doubt(rep, where) {
+					t.Fatalf("its receipt got %+v, and the doubt %v", got, doubt)
+				}
+			}
 			if got, want := e.ExtractSaved(rep, where, uint64(fleet)), e.ExtractAt(rep, where); !reflect.DeepEqual(got, want) {
 				t.Fatalf("got %+v, want %+v", got, want)
 			}
@@ -34,4 +39,24 @@ func TestASharedReadingIsThatOfItsReportAndSite(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReceiptACallAndAVoteShareOneReading(t *testing.T) {
+	defer func(room int) { handoverRoom = room }(handoverRoom)
+	handoverRoom = 3
+	e, rep := NewExtractor(rules.Default()), say("Fire at Pelican Bridge")
+	rep.Origin.ID = report.OriginID{Producer: "p", Boot: 1, Counter: 1}
+	receipt := func() Features { f, _ := e.PeekSaved(rep, Where{}, 0); return f }
+	taker := func() Features { return e.ExtractSaved(rep, Where{}, 0) }
+	for _, order := range [][]func() Features{{receipt, taker, taker}, {taker, receipt, taker}} {
+		first := order[0]()
+		for i, next := range order[1:] {
+			if &next().Phrases[0] != &first.Phrases[0] {
+				t.Errorf("reader %d read the report again", i+2)
+			}
+		}
+		if waiting := len(e.handover.newer) + len(e.handover.older); waiting > 0 {
+			t.Errorf("%d readings still wait", waiting)
+		}
+	}
 }

@@ -126,10 +126,13 @@ func (r *reading) waterCm(inText int) (deepest int) {
 	return deepest
 }
 
-// countAt returns the number that ends at token i, unless that is a house's or a flat's.
+// countAt returns the number that ends at token i, unless that is a house's, a flat's or one to call for help.
 func (r *reading) countAt(i int) int {
 	t, before := &r.tokens[i], r.before(i)
 	if r.inHouse(i) || t.numbered || t.listed || before.own.isUnit {
+		return 0
+	}
+	if next := r.after(i); slices.Contains(emergencyNumbers, t.own.text) && (next.own.person == 0 || next.gap >= comma) { // but "112 residents"
 		return 0
 	}
 	if text := t.own.text; text != "" && isDigit(text[0]) && len(text) <= maxLooseDigits {

@@ -19,6 +19,7 @@ func TestTheHeadCountIsTheFewestThatATextTellsOf(t *testing.T) {
 		"me and my 2 kids are trapped": 3, "we are trapped": 2, "I am trapped": 1, "my mom and dad are trapped": 2, "trapped at 12 Elm Street": 0,
 		"80 year old woman not breathing": 1, "my sister says dad is unconscious": 1, "trapped for 3 days": 0, "two elderly women trapped": 2,
 		"man trapped in apt 4": 1, "people trapped, call 555 0100": 2, "a woman with 3 dogs trapped on the roof": 1, "40 people need food": 0,
+		"911 just rings we are in the attic, help": 2, "called 911 no answer trapped in attic": 0, "tried 911 my mom is trapped": 1, "112 residents trapped": 112,
 	} {
 		if got := e.Extract(say(text), nil).Plight.People; got != want {
 			t.Errorf("%q is of %d people, not %d", text, want, got)

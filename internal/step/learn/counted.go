@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/trail"
 )
 
@@ -45,7 +46,7 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 
 	for _, it := range s.items {
 		key := it.Key(d.producer(it))
-		if i, known := index[key]; known {
+		if i, known := index[key]; known && !d.isAnother(it, &reports[i]) {
 			p := holder(&reports[i], it)
 			d.trailed[it] = &reports[i]
 			if note(it, p, reports[i].Shown); it.was == nil && !p.merged {
@@ -83,6 +84,17 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		note(it, holder(of[i], it), of[i].Shown)
 		d.trailed[it] = of[i]
 	}
+}
+
+// isAnother reports whether an item only has the key of a report in the trail. A log that replaces a lost one gives
+// the same seqs again, to the same senders or to none. Under one vocabulary, a report's kind, pin and first name stay.
+func (d *draft) isAnother(it *item, r *trail.Report) bool {
+	was, readsByOthers := r.Features, it.Producer < len(d.in.ReadBy) && d.in.ReadBy[it.Producer] != ""
+	if was == nil || readsByOthers {
+		return false
+	}
+	arePinned, areNamed := was.Source == feature.Pin && it.Source == feature.Pin, len(was.Phrases) > 0 && len(it.Phrases) > 0
+	return was.Kind != it.Kind || arePinned && was.Place != it.Place || areNamed && was.Phrases[0].Names[0] != it.Phrases[0].Names[0]
 }
 
 // FirstSince returns the Seq of the first of some closings that was not made before a time, or zero.

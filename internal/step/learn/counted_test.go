@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"slices"
 	"testing"
 
 	"crest/internal/step/catalog"
@@ -135,5 +136,24 @@ func TestAMissingCloudletsReportsDiluteNoMove(t *testing.T) {
 	a, b := priors[0], priors[1]
 	if got := d.transfersTo(a, s.items, map[*prior][]*item{a: s.items, b: d.recalled}); len(got) != 1 || got[0].from != b {
 		t.Errorf("taking all of %v that can be heard makes %d transfers", b.ID, len(got))
+	}
+}
+
+// A cloudlet that has lost its log gives the same seqs again, and a report without a sender has nothing else to be known by.
+func TestAReportInThePlaceOfALostOneHasNotMoved(t *testing.T) {
+	w := ranked(t, 8, fire("a", 40, "fire at Cypress School", 0))
+	for i := range w.trail {
+		w.trail[i].Features, w.trail[i].Shown = new(*w.trail[i].Features), true
+	}
+	earlier := slices.Clone(w.evidence)
+	w.tell(fire("b", 4, "fire at Heron Market", 9000))
+	for i := range w.evidence {
+		w.evidence[i].Seq, w.evidence[i].Reporter = earlier[i].Seq, earlier[i].Reporter
+	}
+	w.evidence = append(w.evidence, earlier[4:]...)
+	w.epoch++
+	next, changes := Review(w.catalog, w.input())
+	if len(next.Events) != 2 || len(changes) > 0 {
+		t.Errorf("it has %d events, and announces %v", len(next.Events), changes)
 	}
 }

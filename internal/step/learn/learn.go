@@ -1,24 +1,3 @@
-// Package learn keeps the catalog true to the evidence: it founds, extends,
-// merges, splits and fades events, and carries out commanders' rulings.
-//
-// Each call groups the evidence afresh, without regard to the catalog. Names are unique
-// only locally, so each report is first given to a neighbourhood (atlas.go, locate.go).
-// The neighbourhoods are then grouped in parallel, each by itself:
-//
-//  1. Names that are used in one area and little elsewhere become local names (localnames.go).
-//  2. Precise pins are explained as a mixture of events and a crowd (crowd.go). One
-//     likelihood (model.go) joins, splits and admits them (fit.go, join.go, gather.go).
-//  3. Ground where a kind is far denser than usual is one event (area.go), and kinds
-//     at one place may be one incident (scene.go).
-//  4. Unless the crowd is noisy (noise.go), events take the reports that name them. The rest are
-//     grouped by name (unpinned.go), and small groups join the events that they tell of (adopt.go).
-//
-// Linking then gives the reports that no pin places to their events, across a whole region (link.go).
-//
-// The groups are then reconciled with the catalog, which changes only where the
-// evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
-// another's reports unannounced (transfers.go, counted.go), or takes a far scene's (namesakes.go).
-// All arithmetic is in integers, and nothing depends on the order of a map or of goroutines.
 package learn
 
 import (

@@ -91,16 +91,19 @@ func (s *sample) attested(g *group, t *tally) bool {
 		return false
 	case t.name.class > plain || t.name.several() || t.whole < t.count:
 		// Denials are no evidence, so nothing else may teach a lone report's event the name that they use.
-		return t.count > 1 || len(t.name.items) > 1 || s.small() || g.size() > 1 && g.certain() || t.name.class > plain && s.ranksAlone(g)
+		return t.count > 1 || len(t.name.items) > 1 || s.small() || g.size() > 1 && g.certain() || t.name.class > plain && s.ranksAlone(g, t)
 	}
 	return t.count > 1 && 10*t.count >= g.size()
 }
 
-// ranksAlone reports whether g is a single report that is likely to be ranked for its pin. Without a pin, the
-// name would make an event of every capitalized phrase.
-func (s *sample) ranksAlone(g *group) bool {
-	k := s.rules.Settings.K
-	return g.size() == 1 && len(g.pins) == 1 && g.certain() && (len(s.groups) <= k || g.score >= s.groups[k-1].score)
+// ranksAlone reports whether g is a single report that is likely to be ranked, for its pin or for the address that t is.
+// Any other name would make an event of every capitalized phrase.
+func (s *sample) ranksAlone(g *group, t *tally) bool {
+	if k := s.rules.Settings.K; g.size() != 1 || !g.certain() || len(s.groups) > k && g.score < s.groups[k-1].score {
+		return false
+	}
+	isAddress := func(u use) bool { return u.name == t.name && u.phrase.Address }
+	return len(g.pins) == 1 || g.kind != 0 && slices.ContainsFunc(t.users[0].uses, isAddress)
 }
 
 // usage counts the uses of a name that say where it belongs: its pins, unless g

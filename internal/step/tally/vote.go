@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/plight"
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -181,4 +182,9 @@ func (r *Reader) Read(site *geo.Point, rep *report.Report) feature.Features {
 	f := r.Extractor.ExtractSaved(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites}, r.fleet)
 	f.FormerSite = former
 	return f
+}
+
+// Peek reads a report that has just been saved at site, for its receipt. The next two calls of Read then need not.
+func (r *Reader) Peek(site *geo.Point, rep *report.Report) (feature.Features, position.Doubt) {
+	return r.Extractor.PeekSaved(rep, feature.Where{Site: site, Fleet: r.Rules.Sites}, r.fleet)
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// The old file is indexed by the keyBytes at every stride of it.
-	keyBytes, stride = 16, 2
+	keyBytes, stride = 16, 8
 	// A new alignment must match so many bytes more than the present one, to pay for its steps.
 	worthMoving = 8
 	// A run of equal bytes that is shorter than leastRun stays within a changed step.

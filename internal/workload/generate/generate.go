@@ -1,7 +1,3 @@
-// Package generate makes seeded workloads with ground truth, as messy as the
-// reports of a real disaster. The same options give the same bytes on any number
-// of cores. The worlds' words are in worlds/*.yaml, and owe nothing to the rules
-// that crest reads them with.
 package generate
 
 import (

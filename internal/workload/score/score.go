@@ -1,6 +1,3 @@
-// Package score measures the output of `crest rank` against a workload's ground
-// truth. It shares no code with the computation that it judges. docs/workloads.md
-// defines each measure.
 package score
 
 import (

@@ -16,9 +16,9 @@
           in: query
           description: >-
             With `latest`, any of `kind`, `bbox` and `k` asks the cloudlets for a ranking on demand, which takes a few seconds and a
-            commander's token. It is a 503 while eight others are waiting. This one counts only reports that mention the kind.
+            commander's token. It is a 503 while 256 others are waiting. This one counts only reports that mention the kind.
           schema: {type: string, example: flood}
-        - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
+        - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees. A report lies where its event does, but a wide event is shared out by its pins.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
         - {name: k, in: query, description: "The length. By default that of the regular ranking, and at most that or 1000, whichever is more.", schema: {type: integer, minimum: 1}}
         - {name: published_at, in: query, description: "Gives again the ranking on demand that this hub gave for the same kind, bbox and k with this published_at, in any format. 404 once it has given 64 others, or restarted.", schema: {type: string, format: date-time}}
         - &geometry {name: geometry, in: query, description: "For GeoJSON: give every feature as a point, so that a GIS sees one layer.", schema: {type: string, enum: [point]}}
@@ -69,7 +69,7 @@
   /v1/rankings/stream:
     get:
       summary: Server-sent events
-      description: '`status` carries a Summary every second. `ranking` carries the latest Ranking at the start, and whenever it or its photos change.'
+      description: '`status` carries a Summary every second. `ranking` carries the latest Ranking at the start, and whenever it or its photos change. A slow reader skips to the newest.'
       x-role: viewer
       parameters: [{name: lean, in: query, allowEmptyValue: true, description: "The board's own form, which may change: one `status`, then merge patches of it, and each ranking once.", schema: {type: string}}, &oneDistrict {name: district, in: query, description: "Follow this district's ranking. By default the region's, or that of a limited token's first district.", schema: {type: string}}]
       responses:

@@ -18,7 +18,7 @@
       parameters: [{name: q, in: query, required: true, description: "Words of a title, name, place or kind; a position; or an ID.", schema: {type: string, maxLength: 200}}]
       responses:
         "200":
-          description: At most 50 of the total. Names come before places, and ranked events first.
+          description: At most 50 of the total, live or faded. Near is within 2 km. Names come before places, and ranked events first.
           content: {application/json: {schema: {type: object, required: [events, total], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/Found"}}}}}}
         "304": *unchanged
         default: *error
@@ -70,7 +70,7 @@
       summary: Announcements
       x-role: viewer
       parameters:
-        - {name: after, in: query, description: The last seq that the reader has seen., schema: {type: integer, minimum: 0}}
+        - {name: after, in: query, description: "The last seq that the reader has seen. The numbers skip only after a restore, or for a district's token.", schema: {type: integer, minimum: 0}}
         - {name: since, in: query, description: Only those from the first of this epoch or a later one., schema: {type: integer, minimum: 0}}
         - {name: until, in: query, description: Only those before the first of a later epoch., schema: {type: integer, minimum: 0}}
       responses:

@@ -8,7 +8,7 @@
         - {name: district, in: query, description: Only those whose home it is., schema: *string}
         - {name: regional, in: query, allowEmptyValue: true, description: "Leave out those that only their districts have ever ranked, unless they are pinned.", schema: *string}
         - {name: limit, in: query, description: "By default 2,000, and at most 10,000.", schema: *integer}
-        - {name: after, in: query, description: "The `next` of the page before.", schema: *string}
+        - {name: after, in: query, description: "The `next` of the page before. An incident that is pinned, unpinned or ranked anew between two pages can come twice.", schema: *string}
         - {name: pinned, in: query, allowEmptyValue: true, description: "Only the pinned ones, or with `false` only the others.", schema: *string}
       responses:
         "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer, next: *string}}}}}

@@ -7,7 +7,7 @@
         default: *error
     post:
       summary: Add a webhook
-      description: docs/webhooks.md describes the pushes.
+      description: docs/api.md describes the pushes.
       x-role: admin
       requestBody:
         required: true

@@ -20,17 +20,17 @@
           type: object
           description: >-
             By kind, the reports of trouble in the window, and how many of them ranked events count. Every ranking that this release
-            publishes has it, but for one that `k` alone cuts short.
+            publishes has it, but for a district's, and one that `k` alone cuts short.
           additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer, closed: {type: integer, description: "Those that a resolve or mark-false closed, or that add nothing because their senders' own are closed."}}}
         last_known:
           type: array
-          description: Up to 100 events that are out of the ranking because cloudlets are missing, each as it was last ranked. They are in no score, and have no trend or photos.
+          description: Up to 100 events that are out of the ranking because cloudlets are missing, each as it was last ranked, until those return or are retired, other events outrank them, or a commander closes them. They are in no score, and have no trend or photos.
           items: {$ref: "#/components/schemas/LastKnown"}
         moved:
           type: array
           description: How many reports this ranking counts for another event than the last ranking that counted them did.
           items: {type: object, required: [from, to, reports], properties: {from: *string, to: *string, reports: *integer}}
-        moved_without: {type: array, description: "Counted cloudlets that were away, and could not say which of their reports moved.", items: *string}
+        moved_without: {type: array, description: "Counted cloudlets that were away, and could not say which of their reports moved. After losing its disk, a cloudlet remembers only the last few rankings.", items: *string}
         district: {type: string, description: "In a district's ranking, its ID."}
         reaching:
           type: array
@@ -64,7 +64,7 @@
         reporters: {type: integer, description: "Distinct (cloudlet, reporter) pairs in the window."}
         disputed: {type: integer, description: Reporters whose newest word denies the event or says that it is over.}
         cloudlets: *integer
-        trend: {type: string, enum: [new, rising, steady, falling, unknown]}
+        trend: {type: string, enum: [new, rising, steady, falling, unknown], description: "It takes a change of a tenth at the cloudlets that both epochs count. It is unknown after a merge or split, or if those hold under half of the score."}
         <<: &description
           kind: *string
           kinds: {type: array, description: "All its main kinds, kind first. Only events in rankings of the first release lack it.", items: *string}

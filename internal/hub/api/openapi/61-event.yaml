@@ -75,7 +75,7 @@
       properties:
         seq: *integer
         epoch: *integer
-        type: {type: string, enum: [merge, split, ruling, rules, late, restore]}
+        type: {type: string, enum: [merge, split, ruling, rules, late, restore], description: "In a merge or a split, the events in `from` became those in `to`, whose first keeps the ID. `late` events entered the past ranking of `epoch`. After a `restore`, the hubs have an older ledger."}
         from: *strings
         to: *strings
         ruling: *integer

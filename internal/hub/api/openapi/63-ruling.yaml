@@ -16,7 +16,11 @@
         basemap: *boolean
     Ruling:
       type: object
-      description: docs/rulings.md gives the fields that each action takes.
+      description: >-
+        merge, keep-apart, resolve, mark-false and dismiss take `events`. In a merge, the open ID with the highest score survives.
+        rename takes `events` and `name`. split takes `events`, and `name` or `lat` and `lon`. add-place takes `name`, `lat`, `lon` and `aliases`.
+        add-alias takes `aliases`, and `events` or a place's `name`. mute takes `reporter`, and undo `undoes`.
+        A later resolve or mark-false is no repeat, since it closes later reports.
       required: [action]
       properties:
         seq: {type: integer, readOnly: true}
@@ -34,9 +38,9 @@
         lon: *number
         reporter: *string
         undoes: *integer
-        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of, or 0 for none. By default the hub's newest. A later merge or split of its event makes a closing a 409."}
-        seen: {type: integer, writeOnly: true, description: How many rulings the author knew of. A later one on the same subject makes this a 409.}
-        seen_incident: {type: integer, writeOnly: true, description: "For resolve and mark-false, the `version` of the event's incident that the author read, or 0 if it had none. A later update by a person makes this a 409."}
+        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of (`changes` in /v1/status), or 0 for none. By default the hub's newest. A later merge or split of its event makes a closing a 409. Closing an ID that has just been merged away closes only its own reports."}
+        seen: {type: integer, writeOnly: true, description: How many rulings the author knew of (`rulings` in /v1/status). A later one on the same subject makes this a 409.}
+        seen_incident: {type: integer, writeOnly: true, description: "For resolve and mark-false, the `version` of the event's incident that the author read, or 0 if it had none. A later update by a person makes this a 409, as does a merge with an incident that someone has in hand."}
         expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
     RulesReceipt:
       type: object

@@ -52,6 +52,7 @@
         cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
         all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
         flood: *boolean
+        real: {type: boolean, description: "In a drill: its sender has no part in the exercise."}
         provisional: {type: boolean, description: A node shows it by itself.}
         decided_elsewhere: {type: boolean, description: "Someone has acted on it, and this cloudlet has heard no more."}
         conflict: {type: boolean, description: "Decisions from the two sides of a cut are at odds, and nobody has decided since."}

@@ -42,10 +42,16 @@
         received: {type: string, format: date-time, description: Of its oldest call.}
         state: {type: string, enum: [open, acknowledged], description: It is open while any of its calls is.}
         owner: {type: string, description: "The owner of its calls, or empty if none has one."}
-        teams: {type: array, items: *string, description: There if its calls have different owners.}
+        teams: {type: array, items: *string, description: "There if its calls have different owners, or if the two sides of a cut have each sent a team."}
         report: *crewReport
         news: {type: boolean, description: "It has an owner, and several teams or some `unread` calls."}
+        said:
+          type: object
+          description: "With `news`, the gravest message that no commander has seen, or the newest among equals. Its `urgency` and `reasons` go only by its call's unread messages. A viewer gets no text."
+          required: [text, received, urgency, reasons]
+          properties: {text: *string, received: {type: string, format: date-time}, urgency: *integer, reasons: {type: array, items: *string}}
         calls: {type: array, items: *string, description: The gravest first.}
+        real: {type: boolean, description: "In a drill: one of its calls is no part of the exercise."}
         unplaced: {type: array, items: *string, description: "Those of its calls that give no place. Their device has also called about this one."}
         unread: {type: array, items: *string, description: "With an owner, those of its calls that have a message, a conflict or a crew's report which no commander has seen."}
         households: {type: array, items: {$ref: "#/components/schemas/Call"}}

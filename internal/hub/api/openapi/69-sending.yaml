@@ -2,24 +2,24 @@
       type: object
       description: It needs text, a tag, a photo, `danger` or `withdraws`. Any field may be absent, null or empty.
       properties:
-        id: {type: string, nullable: true, description: The same reporter and id always get the same receipt.}
-        reporter: {type: string, nullable: true, description: Names one device in the whole fleet.}
-        time: {type: string, nullable: true, description: "The phone's claim, which decides nothing."}
-        text: &optionalText {type: string, nullable: true}
-        tags: {type: array, nullable: true, maxItems: 100, items: *string}
+        id: {type: string, nullable: true, description: At most 512 bytes. The same reporter and id always get the same receipt.}
+        reporter: {type: string, nullable: true, description: At most 512 bytes. Names one device in the whole fleet.}
+        time: {type: string, nullable: true, description: "The phone's claim, in at most 128 bytes, which decides nothing."}
+        text: {type: string, nullable: true, description: At most 32 KiB.}
+        tags: {type: array, nullable: true, maxItems: 100, items: *string, description: Each has at most 256 bytes.}
         location: &sentPosition {type: object, nullable: true, properties: {lat: {type: number}, lon: {type: number}, accuracy_m: {type: number}}}
-        photo_location: *sentPosition
-        place: {type: string, nullable: true, description: "An address, name or position."}
+        photo_location: {<<: *sentPosition, description: By default the first photo's GPS tags.}
+        place: {type: string, nullable: true, description: "An address, name or position, in at most 4 KiB."}
         landmark: {type: object, nullable: true, properties: {name: *string, lat: {type: number}, lon: {type: number}}}
-        contact: *optionalText
+        contact: {type: string, nullable: true, description: "How to reach the sender, in at most 4 KiB."}
         people: {type: integer, nullable: true, minimum: 0, maximum: 99999}
         water_cm: {type: integer, nullable: true, minimum: 0, maximum: 5000}
         danger: {type: boolean, nullable: true, description: A life is in danger. This always makes a call.}
         no_danger: {type: boolean, nullable: true, description: The sender says that none is.}
         here: {type: boolean, nullable: true, description: The event is at the cloudlet.}
         relayed: {type: boolean, nullable: true, description: The sender is elsewhere.}
-        corrects_id: {type: string, nullable: true, description: The id of this reporter's earlier report that it replaces.}
-        corrects_origin: {type: string, nullable: true, description: Or that report's origin.}
+        corrects_id: {type: string, nullable: true, description: The id of this reporter's earlier report that it replaces at any cloudlet. The newest version stands in any order of arrival.}
+        corrects_origin: {type: string, nullable: true, description: Or that report's origin. Use this if devices share a reporter and ids.}
         corrects: {type: integer, nullable: true, description: Or its seq at this cloudlet.}
         withdraws: {type: boolean, nullable: true, description: It only takes that report back.}
     Receipt:
@@ -28,11 +28,11 @@
       properties:
         producer: *string
         seq: *integer
-        origin: {type: string, description: Names the report for ever.}
+        origin: {type: string, description: "Names the report for ever, also in copies, whereas a merge with a mirror's log can change its seq."}
         code: {type: string, description: For /v1/receipts at this cloudlet.}
         mirrored: {type: boolean}
         held: {type: boolean}
-        target: {type: string, enum: [elsewhere], description: This cloudlet lacks the report that it corrects.}
+        target: {type: string, enum: [elsewhere], description: This cloudlet lacks the report that it corrects. Both count until the hubs find that.}
         warnings: {type: array, items: *string}
         ask: {type: string, description: "A question for the sender of a possible plea. Send the answer as a correction, with danger or no_danger."}
     ReceiptProgress:

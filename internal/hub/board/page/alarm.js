@@ -1,23 +1,31 @@
-// The alarm, which sounds when a new scene comes among the gravest that nobody has, until someone silences it or takes that scene.
+// The alarm, which sounds when a new scene comes among the gravest that nobody has, or one with a team has grave news, until someone silences it or decides on that scene.
 
 import { byId, setText } from "./dom.js";
 import { session } from "./session.js";
 
 const mutedKey = "crest-muted";
 export const listed = 5;
+export const listedNews = 3;
 const repeatMs = 5000;
 // A wait adds a point at a time. A scene that gains this many at once has had worse news.
 const worsening = 10;
 // A call this new cannot have been waiting below the list.
 const newMs = 120_000;
+/** @typedef {Pick<Gravest, "scenes" | "with_news">} Lists */
 // The hertz of each note, and the seconds that it lasts.
 const notes = [880, 660, 880, 660];
 const noteSeconds = 0.2;
 
+/**
+ * Names a scene, or else its news, since each grave message must sound.
+ * @param {GraveScene} s
+ */
+const keyOf = ({ id, said }) => (said ? `${said.received} ${said.text}` : id);
+
 export class Alarm {
   /** @type {AudioContext | undefined} A browser lets it start only once its user has touched the page. */
   #audio;
-  /** @type {Map<string, GraveScene[]>} each list as it last was, by its district */
+  /** @type {Map<string, Lists>} each list as it last was, by its district */
   #lists = new Map();
   /** @type {Map<string, GraveScene>} the scenes that have been listed, as they last were */
   #known = new Map();
@@ -45,20 +53,20 @@ export class Alarm {
     return !this.#isMuted && this.#audio?.state !== "running";
   }
 
-  /** @param {string} id */
-  ringsFor(id) {
-    return this.#ringing.has(id);
+  /** @param {GraveScene} s */
+  ringsFor(s) {
+    return this.#ringing.has(keyOf(s));
   }
 
   /**
    * Takes a list as it is now. The first of each sounds nothing, and nor does a scene that moves up because another has been taken.
    * @param {string} district or "" for all of the reader's
-   * @param {GraveScene[]} scenes
+   * @param {Lists} lists
    * @param {number} now
    */
-  take(district, scenes, now) {
+  take(district, { scenes, with_news = [] }, now) {
     const before = this.#lists.get(district);
-    const bar = !before ? Infinity : (before[listed - 1]?.urgency ?? -Infinity);
+    const bar = !before ? Infinity : (before.scenes[listed - 1]?.urgency ?? -Infinity);
     for (const s of scenes) {
       const was = this.#known.get(s.id);
       const isWorse = !!was && (s.urgency >= was.urgency + worsening || (s.report === "nobody-found" && was.report !== s.report));
@@ -66,9 +74,14 @@ export class Alarm {
       if (before && (isWorse || isNew)) this.#ringing.add(s.id);
       this.#known.set(s.id, s);
     }
+    // Grave news sounds also when it moves up, since nobody has read it.
+    for (const s of with_news) {
+      if (before && s.said?.urgency && !this.#known.has(keyOf(s))) this.#ringing.add(keyOf(s));
+      if (s.said) this.#known.set(keyOf(s), s);
+    }
     // Only one district's page is on show at a time.
     if (district) this.leave(district);
-    this.#lists.set(district, scenes);
+    this.#lists.set(district, { scenes, with_news });
     this.#dropUnlisted();
   }
 
@@ -78,8 +91,8 @@ export class Alarm {
   }
 
   #dropUnlisted() {
-    const all = [...this.#lists.values()].flat();
-    for (const id of this.#ringing) if (!all.some((s) => s.id === id)) this.#ringing.delete(id);
+    const all = [...this.#lists.values()].flatMap((l) => [...l.scenes, ...l.with_news.filter((s) => s.said)]).map(keyOf);
+    for (const key of this.#ringing) if (!all.includes(key)) this.#ringing.delete(key);
     this.tick();
   }
 
@@ -87,7 +100,7 @@ export class Alarm {
     const isRinging = this.#ringing.size > 0;
     setText("sound", isRinging ? "Silence" : this.#isMuted ? "Sound off" : this.isBlocked ? "Sound blocked" : "Sound on");
     byId("sound").className = isRinging ? "ringing" : this.isBlocked || this.#isMuted ? "blocked" : "";
-    byId("sound").title = isRinging ? "A grave scene has come, and nobody has it. Live shows it." : this.isBlocked ? "The browser allows no alarm until you click this page." : "The alarm for grave scenes";
+    byId("sound").title = isRinging ? "A grave scene or grave news has come. Live shows it." : this.isBlocked ? "The browser allows no alarm until you click this page." : "The alarm for grave scenes";
     byId("no-sound").hidden = !this.isBlocked;
     if (isRinging && !this.#isMuted && !this.isBlocked && performance.now() - this.#soundedAt >= repeatMs) this.#sound();
   }

@@ -287,7 +287,7 @@ export class Board {
     // The address changes before its event comes, and must not be put back meanwhile.
     if (turn < this.#drawn || address !== location.hash) return;
     [this.#drawn, this.#dueSince] = [turn, turn === this.#showing ? undefined : Date.now()];
-    if (shown.gravest?.district) this.alarm.take(shown.gravest.district, shown.gravest.scenes, this.now);
+    if (shown.gravest?.district) this.alarm.take(shown.gravest.district, shown.gravest, this.now);
     const inUse = isOnShow() && this.#mustWait(turn);
     this.#held = inUse;
     byId("held").hidden = !inUse || wordsOf(shown) === wordsOf(this.#shown);
@@ -368,7 +368,7 @@ export class Board {
     byId("rulings-link").hidden = !this.mayRule;
     byId("file-report").hidden = status.holder.role !== "responder" && !this.mayRule;
     this.#takeLinks(status);
-    if (status.gravest) this.alarm.take("", status.gravest.scenes, this.now);
+    if (status.gravest) this.alarm.take("", status.gravest, this.now);
     if (!before) this.#fetchContext();
     else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
     else if (status.handlings !== before.handlings) this.#fetchIncidents();

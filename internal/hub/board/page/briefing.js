@@ -176,12 +176,12 @@ function warnings(board, { latest, districts }, district, changes) {
 function scenes(board, { scenes: gravest, counts, partial }, district) {
   const withDistrict = !district && board.districts.length > 1;
   return {
-    title: counts.scenes === 0 && !partial ? "Scenes" : `The gravest of ${count(counts.scenes, "scene")}, of which ${counts.unowned.toLocaleString()} ${counts.unowned === 1 ? "has" : "have"} no team${partial ? "; the hub may lack some" : ""}`,
+    title: counts.scenes === 0 && !partial ? "Scenes" : `The gravest of ${count(counts.scenes, "scene")}, of which ${counts.unowned.toLocaleString()} ${counts.unowned === 1 ? "has" : "have"} no team${counts.news > 0 ? `, and ${counts.news.toLocaleString()} ${counts.news === 1 ? "has" : "have"} news` : ""}${partial ? "; the hub may lack some" : ""}`,
     headings: present(["Scene", "What", withDistrict && "District", "#Waited", "Who has it"]),
     rows: gravest.map((s) => [
-      link("#/scenes/" + s.id, isolated(s.title)), make("span", "", reasonsOf(s), s.text !== s.title && make("span", "hint", " “", isolated(s.text), "”")),
+      link("#/scenes/" + s.id, isolated(s.title)), make("span", "", s.said?.text ? make("strong", "", "News: “", isolated(s.said.text), "” ") : "", reasonsOf(s, s.text !== s.title), s.text !== s.title && s.text !== s.said?.text && make("span", "hint", " “", isolated(s.text), "”")),
       ...(withDistrict ? [isolated(districtName(s.district ?? ""))] : []), duration(board.now - Date.parse(s.received)),
-      s.owner ? isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && "has news"]).join(", ")) : make("strong", "", "Nobody"),
+      s.owner ? isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && !s.said?.text && "has news"]).join(", ")) : make("strong", "", "Nobody"),
     ]),
     total: counts.scenes, least: 8, more: scenesAddress({ district }), ifNone: "No call is open in any scene.",
   };

@@ -6,7 +6,7 @@ import { fetchCalls, fetchForPaper } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
-import { sightOf, unplacedWords } from "./households.js";
+import { sightOf, unplacedMark } from "./households.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { assignScene, decideOnAll, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
@@ -48,7 +48,7 @@ export async function callsView(board, argument) {
    */
   const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
   /** @type {CallsPage} */
-  const page = await fetchCalls(board, new URLSearchParams({ ...query, after: asked.get("after") ?? "" })).catch((error) => {
+  const page = await fetchCalls(board, new URLSearchParams({ ...query, after: asked.get("after") ?? "" }), isNarrowed).catch((error) => {
     if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
     showFilters(board, asked, [], address);
     throw error;
@@ -71,7 +71,7 @@ export async function callsView(board, argument) {
     pleasWarning(page.counts, filters.kind),
     unfetched > 0 && ofDoubts && make("p", "hint", `Still at the cloudlets: ${possiblePleas(unfetched)}. The texts come as you work through this list, once their cloudlets can be reached.`),
     unfetched > 0 && !ofDoubts && !!filters.q && make("p", "warning", `This search leaves out the texts that are still at the cloudlets: ${possiblePleas(unfetched)}. `, link(address({ kind: "doubtful" }), "Fetch and search them")),
-    ...unheard(board, page.waiting),
+    ...unheard(board, page.waiting, filters.district),
   );
   heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"), saveButtons(board, query)));
   return {
@@ -124,11 +124,14 @@ async function oneCall(board, argument) {
  * Says where calls may be that the board lacks.
  * @param {Board} board
  * @param {CallsPage["waiting"]} waiting
+ * @param {string | null} [district] that the list is of. Its cloudlets are named first, or else the reader's own.
  */
-export function unheard(board, waiting) {
+export function unheard(board, waiting, district) {
+  const districts = district ? [district] : board.status?.holder.districts;
   /** @param {string[]} names */
   const some = (names) => names.slice(0, mostNamed).join(", ") + (names.length > mostNamed ? `, and ${names.length - mostNamed} more` : "");
-  const away = cloudletsAway(board);
+  const own = new Set(board.geography.cloudlets.filter((c) => districts?.includes(c.district ?? "")).map((c) => c.name));
+  const away = cloudletsAway(board).sort((a, b) => Number(own.has(b)) - Number(own.has(a)));
   return [
     waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
       some(waiting.map((w) => `${w.count.toLocaleString()} at ${cloudletName(w.producer)}`)), ". Each sender's first call goes first."),
@@ -175,7 +178,7 @@ export function row(board, c, earlier, scene) {
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
     !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
-    !!scene?.unplaced?.includes(c.id) && make("p", "", make("span", "mark", unplacedWords)),
+    !!scene?.unplaced?.includes(c.id) && make("p", "", unplacedMark(c, scene.households ?? [])),
     sameDevice.length > 0 && make("p", "hint", "The same device also sent ", ...joined(sameDevice.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
     others.length > 0 && list(others.map((p) => past(board, p)), ""),
     earlier > 0 && make("p", "", link("#/calls/" + c.id, `${count(earlier, "earlier message")} or ${earlier === 1 ? "decision" : "decisions"} ›`)),

@@ -1,7 +1,8 @@
 // Fetches a page of calls only when it may have changed, and then only its changed rows.
 
+// Drawing the rows is most of a page's time. A narrowed list has more, since one decision covers only a page.
+const [pageSize, narrowedSize] = [50, 100];
 // The hub's pulse says when these change.
-const pageSize = 100;
 const mostUrgent = "state=open%2Cacknowledged&order=urgent&after=";
 // Another page that had not changed is asked for again after quietMs, if any call has. Each is after a minute, for the sake of its waits.
 const quietMs = 4000;
@@ -17,9 +18,10 @@ let last;
 /**
  * @param {import("./board.js").Board} board
  * @param {URLSearchParams} parameters
+ * @param {boolean} isNarrowed
  * @returns {Promise<CallsPage>}
  */
-export async function fetchCalls({ hub, status, latest, asks }, parameters) {
+export async function fetchCalls({ hub, status, latest, asks }, parameters, isNarrowed) {
   const [query, at, kept] = [String(parameters), performance.now(), last];
   const ofDoubts = parameters.get("kind") === "doubtful";
   const setting = String([asks, status?.hub, latest?.epoch, latest?.revision, !!status?.calls.waiting, status?.calls.partial, ofDoubts && status?.calls.unfetched]);
@@ -30,7 +32,7 @@ export async function fetchCalls({ hub, status, latest, asks }, parameters) {
     if (!mayDiffer && !(isDue && now.waiting !== then?.waiting)) return now.version >= kept.page.counts.version ? { ...kept.page, counts: now } : kept.page;
   }
   /** @type {Omit<CallsPage, "calls"> & {calls: (Call | string)[] | null}} */
-  const reply = await hub.get(`/v1/calls?${query}&limit=${pageSize}&have=${kept?.page.edition ?? ""}${ofDoubts ? `&wait=${textsWaitS}` : ""}`);
+  const reply = await hub.get(`/v1/calls?${query}&limit=${isNarrowed ? narrowedSize : pageSize}&have=${kept?.page.edition ?? ""}${ofDoubts ? `&wait=${textsWaitS}` : ""}`);
   const had = kept?.page.calls ?? [];
   const page = { ...reply, calls: reply.calls?.flatMap((c) => (typeof c === "string" ? had.filter(({ id }) => id === c) : c)) ?? had };
   if (!last || last.at <= at) last = { query, setting, status, at, changed: !!reply.calls, page };

@@ -1,7 +1,7 @@
 // A crew's page, for a phone: its own scenes, and three things to report.
 
 import { button, byId, isolated, joined, keyed, link, make, openDialog, present, refill, setText, toast } from "./dom.js";
-import { chooser, sameTeam, sightOf, unplacedWords, withoutRepeats } from "./households.js";
+import { chooser, sameTeam, sightOf, unplacedMark, withoutRepeats } from "./households.js";
 import { Hub, Refusal, isFinal, onceOnly } from "./hub.js";
 import { session } from "./session.js";
 import { clock, count, messageOf, navigation, position } from "./words.js";
@@ -92,6 +92,7 @@ function sceneCard(s) {
   const at = s.at_cloudlet ? null : s.location;
   return keyed(s.id, make("section", `card call ${s.report === "arrived" ? "acknowledged" : "open"}`,
     make("h2", "", isolated(s.title)),
+    !!s.said?.text && make("p", "", make("span", "mark", "New"), make("strong", "", make("q", "", isolated(s.said.text)))),
     s.reasons.length > 0 && make("p", "why", s.reasons.join(" · ")),
     at ? make("p", "", `${position(at)} ± ${(s.precision_m ?? 0).toLocaleString()} m · `, navigation(noBoard, s)) : make("p", "", "No position is known."),
     make("p", "facts",
@@ -120,7 +121,7 @@ function household(c, s) {
   const facts = present([c.id, c.reporters > 1 && count(c.reporters, "sender"), !!c.contact && (dialled ? link("tel:" + dialled, isolated(c.contact)) : isolated(c.contact))]);
   return make("li", "",
     make("p", "", when(c.received), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
-    make("p", "facts", !!s.unplaced?.includes(c.id) && make("span", "mark", unplacedWords), !isOwn(c.owner) && make("span", "mark ruled", isolated(c.owner), " has this call"), ...joined(facts, " · ")));
+    make("p", "facts", !!s.unplaced?.includes(c.id) && unplacedMark(c, s.households ?? []), !isOwn(c.owner) && make("span", "mark ruled", isolated(c.owner), " has this call"), ...joined(facts, " · ")));
 }
 
 /**

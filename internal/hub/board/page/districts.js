@@ -8,7 +8,7 @@ import { fetchLate, lateSection } from "./late.js";
 import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
 import { possiblePleas } from "./tally.js";
-import { clock, count, duration, firstFew } from "./words.js";
+import { clock, count, districtName, duration, firstFew } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -69,7 +69,7 @@ export async function fetchDistricts(board, district = "") {
   const query = `district=${encodeURIComponent(district)}`;
   /** @type {[{districts: District[]}, ScenesPage | undefined]} */
   const [{ districts }, page] = await Promise.all([board.hub.get(`/v1/districts?${query}`), district ? undefined : board.hub.get("/v1/scenes?districts&limit=1")]);
-  return districts.map((d) => ({ ...d, scenes: page?.districts?.[d.id] }));
+  return districts.map((d) => ({ ...d, name: districtName(d.id, d.name), scenes: page?.districts?.[d.id] }));
 }
 
 /**
@@ -80,10 +80,11 @@ export function overview(board, districts) {
   const rows = districts.map((d) => [
     link(addressOf(d.id), isolated(d.name)), unowned(d) > 0 ? link(scenesAddress({ show: "unowned", district: d.id }), unowned(d).toLocaleString()) : isSilent(d) ? "unknown" : "0",
     d.scenes?.gravest && link("#/scenes/" + d.scenes.gravest, String(urgency(d))), unowned(d) > 0 && duration(board.now - waitingSince(d)),
-    link("#/calls/district=" + encodeURIComponent(d.id), callsOf(d)), hearing(d),
+    link("#/calls/district=" + encodeURIComponent(d.id), callsOf({ ...d, possible_pleas: 0 })),
+    !!d.possible_pleas && Object.assign(link(`#/calls/${new URLSearchParams({ kind: "doubtful", district: d.id })}`, d.possible_pleas.toLocaleString()), { title: possiblePleas(d.possible_pleas) }), hearing(d),
     make("span", "", d.top ? Object.assign(eventLink(d.top.id, isolated(d.top.title)), { title: d.top.title }) : d.missing.length > 0 || isSilent(d) ? "unknown" : "none", d.last_known > 0 && `, ${d.last_known} last known`),
   ]);
-  return { headings: ["District", "#No team", "#Urgency", "#Waited", "#Open calls", "Cloudlets", "Top event"], rows };
+  return { headings: ["District", "#No team", "#Urgency", "#Waited", "#Open calls", "#Possible pleas", "Cloudlets", "Top event"], rows };
 }
 
 /**

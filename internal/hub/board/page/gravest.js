@@ -1,6 +1,6 @@
-// The gravest scenes that nobody has, above the ranking.
+// The gravest scenes that nobody has, and the gravest news of the others, above the ranking.
 
-import { listed } from "./alarm.js";
+import { listed, listedNews } from "./alarm.js";
 import { addressOf } from "./districts.js";
 import { button, byId, isolated, joined, keyed, link, make, present, refill } from "./dom.js";
 import { assignScene } from "./scenes.js";
@@ -16,9 +16,10 @@ import { count, districtName, duration } from "./words.js";
  * @returns {Promise<Gravest>}
  */
 export async function fetchGravest(board, district) {
-  /** @type {ScenesPage} */
-  const { scenes, counts, partial = false } = await board.hub.get(`/v1/scenes?${new URLSearchParams({ show: "unowned", district, limit: String(listed) })}`);
-  return { scenes, districts: [], news: counts.news, unowned: counts.unowned, partial, district };
+  /** @type {(show: string, limit: number) => Promise<ScenesPage>} */
+  const first = (show, limit) => board.hub.get(`/v1/scenes?${new URLSearchParams({ show, district, limit: String(limit) })}`);
+  const [{ scenes, counts, partial = false }, withNews] = await Promise.all([first("unowned", listed), first("news", listedNews)]);
+  return { scenes, with_news: withNews.scenes, districts: [], news: counts.news, unowned: counts.unowned, partial, district };
 }
 
 /**
@@ -29,10 +30,14 @@ export const scenesAddress = (query) => `#/scenes/${new URLSearchParams(Object.e
 /**
  * Gives why a scene is urgent. Its wait has a place of its own, and its people come first, since a long line is cut short.
  * @param {{reasons: string[], report?: string}} scene
+ * @param {boolean} [isQuoted] whether the caller's words follow. Only the gravest sign is then given, to leave them room.
  */
-export function reasonsOf({ reasons, report }) {
-  const isCount = (/** @type {string} */ reason) => reason.endsWith(" people");
-  return present([report === "nobody-found" && "a crew found nobody", ...reasons.filter(isCount), ...reasons.filter((r) => !isCount(r) && r !== "long wait")]).join(" · ");
+export function reasonsOf({ reasons, report }, isQuoted = false) {
+  const isCount = (/** @type {string} */ reason) => /^\d+ people/.test(reason);
+  const isReal = (/** @type {string} */ reason) => reason.startsWith("REAL");
+  const people = reasons.filter(isCount).map((r) => r.replace(" people or more", "+ people"));
+  const signs = reasons.filter((r) => !isCount(r) && !isReal(r) && r !== "long wait");
+  return present([reasons.some(isReal) && "REAL", report === "nobody-found" && "a crew found nobody", ...people, ...(isQuoted ? signs.slice(0, 1) : signs)]).join(" · ");
 }
 
 /**
@@ -42,7 +47,7 @@ export function reasonsOf({ reasons, report }) {
 export function showGravest(board, gravest) {
   byId("gravest").hidden = !gravest;
   if (!gravest) return;
-  const { scenes, districts, unowned, news, partial, district = "" } = gravest;
+  const { scenes, with_news: withNews = [], districts, unowned, news, partial, district = "" } = gravest;
   const isUnheard = silentDistricts(board).some((id) => !district || id === district);
   const title = scenes.length > 0 ? `${count(Math.max(unowned, scenes.length), "scene")} that nobody has` : partial || isUnheard ? "No known scene is without a team" : "No scene is without a team";
   const notes = present([
@@ -50,9 +55,11 @@ export function showGravest(board, gravest) {
     partial && make("span", "mark", "The hub may lack some"),
     districts.length > 1 && make("span", "hint", "Most in ", ...joined(districts.map((id) => link(addressOf(id), isolated(districtName(id)))), ", ")),
   ]);
-  byId("gravest").classList.toggle("calm", scenes.length === 0);
+  byId("gravest").classList.toggle("calm", scenes.length + withNews.length === 0);
   renew("gravest-title", [make("h2", "", link(scenesAddress({ show: "unowned", district }), title)), ...notes]);
-  renew("gravest-scenes", scenes.map((s) => line(board, s, !district && board.districts.length > 1)));
+  const withDistrict = !district && board.districts.length > 1;
+  renew("gravest-scenes", scenes.map((s) => line(board, s, withDistrict)));
+  renew("gravest-news", withNews.map((s) => newsLine(board, s)));
 }
 
 /**
@@ -71,13 +78,38 @@ function renew(id, nodes) {
  * @param {boolean} withDistrict
  */
 function line(board, s, withDistrict) {
-  const wait = board.now - Date.parse(s.received);
-  const words = s.text.startsWith(s.title.replace(/…$/, "")) ? "" : s.text;
-  return keyed(s.id, Object.assign(make("li", board.alarm.ringsFor(s.id) ? "ringing" : "",
+  const words = s.text?.startsWith(s.title.replace(/…$/, "")) ? "" : s.text;
+  return keyed(s.id, Object.assign(make("li", board.alarm.ringsFor(s) ? "ringing" : "",
     make("span", "where", link("#/scenes/" + s.id, isolated(s.title))),
-    make("span", "what", make("span", "why", reasonsOf(s)), " ", !!words && make("q", "", isolated(words))),
+    make("span", "what", make("span", "why", reasonsOf(s, !!words)), " ", !!words && make("q", "", isolated(words))),
     withDistrict && !!s.district && make("span", "when", isolated(districtName(s.district))),
-    make("span", "when", wait < 60_000 ? "just now" : duration(wait)),
+    ago(board, s.received),
     board.mayRule && button("Assign", () => assignScene(board, s.id)),
-  ), { title: s.text }));
+  ), { title: `${s.text ?? s.title}\n${reasonsOf(s)}` }));
+}
+
+/**
+ * Its words come first, since they are what nobody has read.
+ * @param {Board} board
+ * @param {GraveScene} s
+ */
+function newsLine(board, s) {
+  const { said, teams } = s;
+  const why = present([!!teams && "several teams", s.report === "nobody-found" && "its crew found nobody in a call", said && reasonsOf(said)]).join(" · ");
+  return keyed(s.id, Object.assign(make("li", board.alarm.ringsFor(s) ? "ringing" : "",
+    make("span", "mark", s.reasons[0]?.startsWith("REAL") ? "REAL news for " : "News for ", isolated((teams ?? [s.owner]).join(" + "))),
+    make("span", "where", link("#/scenes/" + s.id, isolated(s.title))),
+    make("span", "what", !!said?.text && make("q", "", isolated(said.text)), " ", make("span", "why", why || (said ? "" : "decisions conflict"))),
+    said && ago(board, said.received),
+    button("Read", () => (location.hash = "#/scenes/" + s.id)),
+  ), { title: said?.text ?? "" }));
+}
+
+/**
+ * @param {Board} board
+ * @param {string} time
+ */
+function ago(board, time) {
+  const wait = board.now - Date.parse(time);
+  return make("span", "when", wait < 60_000 ? "just now" : duration(wait));
 }

@@ -19,7 +19,15 @@ export const sameTeam = (a, b) => a.replaceAll(" ", "").toLowerCase() === b.repl
 /** @param {number | undefined} metres */
 export const away = (metres) => (metres ? `, ${metres < 1000 ? `${metres} m` : `${Math.round(metres / 1000)} km`} away` : "");
 
-export const unplacedWords = "It gives no place, and may be elsewhere. The same device called about this one.";
+/**
+ * Says whose household a call without a place may be of.
+ * @param {Call} c
+ * @param {Call[]} households
+ */
+export function unplacedMark(c, households) {
+  const kin = households.filter((other) => c.same_sender?.includes(other.id) || other.same_sender?.includes(c.id) || c.follows === other.id);
+  return make("span", "mark", `It gives no place, and may be elsewhere. The same device ${kin.length > 0 ? "sent " + kin.map(({ id }) => id).join(" and ") : "called about this one"}.`);
+}
 
 /**
  * Leaves out of a row the messages that another of its scene shows as its own.
@@ -41,7 +49,7 @@ export function chooser(calls, { closes = false, unplaced = [], hasMore = () => 
   const choices = calls.map((call) => ({ call, box: Object.assign(make("input", ""), { type: "checkbox", checked: !closes, disabled: closes && hasMore(call) }) }));
   const chosen = () => choices.filter(({ box }) => box.checked).map(({ call }) => call);
   const covers = Object.assign(make("p", closes ? "warning" : ""), { role: "status" });
-  const households = make("ul", "lines covered", ...choices.map(({ call, box }) => household(withoutRepeats(call, calls), box, unplaced.includes(call.id))));
+  const households = make("ul", "lines covered", ...choices.map(({ call, box }) => household(withoutRepeats(call, calls), box, unplaced.includes(call.id) && unplacedMark(call, calls))));
   const details = make("div", "", covers, households);
   // No household is closed unseen: each is ticked as it first comes into view. One that may be elsewhere is ticked only by hand.
   const unseen = new Set(choices.filter(({ call, box }) => closes && !box.disabled && !unplaced.includes(call.id)).map(({ box }) => box));
@@ -61,9 +69,9 @@ export function chooser(calls, { closes = false, unplaced = [], hasMore = () => 
 /**
  * @param {Call} c
  * @param {HTMLInputElement} box
- * @param {boolean} isUnplaced
+ * @param {HTMLElement | false} unplaced
  */
-function household(c, box, isUnplaced) {
+function household(c, box, unplaced) {
   const later = c.history.filter((p) => p.text && p.text !== c.text).toReversed();
   const said = c.history.flatMap(({ decision: d }) => [d?.note, d?.answer].flatMap((words) => (words ? [`${d?.by}: ${words}`] : []))).toReversed();
   const decided = [c.owner && `Owner: ${c.owner}`, c.ticket && `Ticket: ${c.ticket}`, c.conflict && "Its decisions conflict", ...said];
@@ -71,6 +79,6 @@ function household(c, box, isUnplaced) {
     make("strong", "", c.id), c.reporters > 1 && ` (${count(c.reporters, "sender")})`, " ", isolated(c.text), ...later.flatMap((p) => [" ", make("q", "", isolated(p.text))]),
     " ", make("span", "hint", isolated([c.place, c.contact, ...c.reasons].filter(Boolean).join(" · "))), " ",
     ...decided.map((words) => !!words && make("span", "mark ruled", isolated(words))),
-    isUnplaced && make("span", "mark", unplacedWords),
+    unplaced,
     box.disabled && make("span", "mark", "It has more than is shown here. Close it by itself."))));
 }

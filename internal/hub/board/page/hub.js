@@ -9,6 +9,8 @@ import { messageOf } from "./words.js";
 const retryMs = 1000;
 // A hub that is out of touch with the others gets this long before the next is tried.
 const unfreshMs = 2000;
+// A decision on calls counts once by its key, so it is sent again for this long while the hubs change their leader.
+const electionMs = 8000;
 const usualDeadlineMs = 15_000;
 /** The deadline for a file, and for what must cross the cloudlets' links. */
 export const longDeadlineMs = 180_000;
@@ -125,7 +127,14 @@ export class Hub {
     const headers = this.#unanswered?.request === request ? this.#unanswered.headers : onceOnly();
     this.#unanswered = undefined;
     try {
-      return await this.get(path, { method: "POST", body: JSON.stringify(body), headers });
+      for (const until = performance.now() + (/^\/v1\/(calls|scenes)/.test(path) ? electionMs : 0); ; ) {
+        try {
+          return await this.get(path, { method: "POST", body: JSON.stringify(body), headers });
+        } catch (error) {
+          if (!(error instanceof Refusal && error.status === 503) || performance.now() >= until) throw error;
+        }
+        await new Promise((resolve) => setTimeout(resolve, retryMs));
+      }
     } catch (error) {
       if (isFinal(error)) throw error;
       this.#unanswered = { request, headers };

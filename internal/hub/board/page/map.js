@@ -7,11 +7,13 @@ import { byUrgency, silence } from "./panels.js";
 import { onMap } from "./pinned.js";
 import { spread } from "./spread.js";
 import { silentDistricts } from "./tally.js";
-import { cloudletName, count } from "./words.js";
+import { cloudletName, count, districtName } from "./words.js";
 
 // Any closer, a rough border would put a house in the wrong district.
 const closestWithBorders = 12;
 const closest = 15;
+// From further out, the few places whose names fit are any of thousands, and tell nothing.
+const furthestWithPlaces = 8;
 const eventColors = { ranked: "#0f766e", late: "#7c3aed", pinned: "#1d4ed8", "last-known": "#64748b" };
 const mostLate = 10;
 // More missing cloudlets than this are dots. With more in view, they have no labels, and the pins may lie over them.
@@ -56,6 +58,8 @@ export class EventMap {
   /** @type {{at: L.LatLng, zoom: number, events: Set<string>} | undefined} where somebody had moved the map before opening an event */
   #left;
   #showsNeed = false;
+  /** The size and the frame that the map was last fitted to. Each fit places every border and site anew. */
+  #fitted = "";
   #basemapAsked = false;
   #hasBasemap = false;
 
@@ -67,10 +71,11 @@ export class EventMap {
     L.control.scale({ position: "bottomright" }).addTo(map);
     map.on("moveend", () => this.#framing || this.drawBackdrop());
     map.on("movestart", () => {
+      this.#fitted = "";
       if (!this.#framing) [this.#moved, this.#usedAt] = [new Set(this.#pins.keys()), performance.now()];
     });
     byId("map").addEventListener("pointermove", () => (this.#usedAt = performance.now()));
-    new ResizeObserver(() => this.#fit()).observe(byId("map"));
+    new ResizeObserver(() => this.#isResized() && this.#fit()).observe(byId("map"));
     byId("fit").onclick = () => {
       [this.#moved, this.#frame] = [undefined, this.#everything];
       this.#fit();
@@ -152,16 +157,17 @@ export class EventMap {
   #showDistricts(board, ranking, need) {
     if (this.#districts?.of !== board.districts) {
       this.#borders.clearLayers();
-      const shapes = board.districts.map(({ id, name, border = [] }) => {
+      const shapes = board.districts.map(({ id, border = [] }) => {
         const shape = L.polygon(border.map((ring) => ring.map(([lat, lon]) => latLng({ lat, lon }))), { color: "#8795a5" });
-        return /** @type {const} */ ([id, shape.bindTooltip(() => isolated(name), { sticky: true }).on("click", () => link("#/district/" + encodeURIComponent(id)).click()).addTo(this.#borders)]);
+        return /** @type {const} */ ([id, shape.bindTooltip(() => isolated(districtName(id)), { sticky: true }).on("click", () => link("#/district/" + encodeURIComponent(id)).click()).addTo(this.#borders)]);
       });
       this.#districts = { of: board.districts, shapes: new Map(shapes) };
     }
     const silent = new Set(board.isLive(ranking) ? silentDistricts(board) : []);
     for (const [id, shape] of this.#districts.shapes) {
       const [fillColor, fillOpacity] = silent.has(id) ? ["#ffc233", 0.45] : [callColor, 0.85 * (need?.get(id) ?? 0)];
-      shape.setStyle({ weight: id === ranking?.district ? 3 : board.districts.length > 100 ? 0.5 : 1.5, fillColor, fillOpacity, interactive: !!need });
+      const style = { weight: id === ranking?.district ? 3 : board.districts.length > 100 ? 0.5 : 1.5, fillColor, fillOpacity, interactive: !!need };
+      if (Object.entries(style).some(([name, value]) => Reflect.get(shape.options, name) !== value)) shape.setStyle(style);
     }
   }
 
@@ -231,12 +237,20 @@ export class EventMap {
 
   #fit() {
     if (byId("map").clientWidth === 0) return;
-    this.#byItself(() => this.#map.invalidateSize({ animate: false }));
+    if (this.#isResized()) this.#byItself(() => this.#map.invalidateSize({ animate: false }));
     const missesNews = this.#outOfView().some((id) => !this.#moved?.has(id));
     if (missesNews && !this.#focus && performance.now() - this.#usedAt > inUseMs) this.#moved = undefined;
     const frame = this.#frame;
-    if (frame && !this.#moved) this.#byItself(() => this.#map.fitBounds(frame, { padding: [24, 24], maxZoom: closest, animate: false }));
+    const fitted = `${this.#map.getSize()} ${frame?.toBBoxString()}`;
+    if (frame && !this.#moved && fitted !== this.#fitted) {
+      this.#byItself(() => this.#map.fitBounds(frame, { padding: [24, 24], maxZoom: closest, animate: false }));
+      this.#fitted = fitted;
+    }
     this.drawBackdrop();
+  }
+
+  #isResized() {
+    return !this.#map.getSize().equals([byId("map").clientWidth, byId("map").clientHeight]);
   }
 
   /** @param {() => void} move */
@@ -268,7 +282,7 @@ export class EventMap {
     for (const { pin } of this.#pins.values()) labels.avoid(pin.getLatLng());
     for (const { at } of silent) labels.avoid(at);
     for (const { at, label } of silent) labels.add(at, label(), "silence", ["right", "left", "above", "below"]);
-    for (const place of this.#showsNeed ? [] : (this.#geography?.places ?? [])) labels.add(latLng(place), place.name, "place", ["right"]);
+    for (const place of this.#showsNeed || this.#map.getZoom() < furthestWithPlaces ? [] : (this.#geography?.places ?? [])) labels.add(latLng(place), place.name, "place", ["right"]);
   }
 
   /**

@@ -3,7 +3,7 @@
 import { author } from "./decisions.js";
 import { button, card, isolated, link, list, make, toast } from "./dom.js";
 import { ask, decide } from "./rule.js";
-import { clock, count } from "./words.js";
+import { clock, count, districtName } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{text: string, translations?: Record<string, string>, until: string, sites: string[], by: string, at: string}} Notice */
@@ -62,6 +62,9 @@ async function addressees(board, typed) {
   if (typed.toLowerCase() === "all") return { all: true };
   /** @type {{districts: {id: string, name: string}[]}} */
   const { districts } = await board.hub.get("/v1/districts");
-  const district = districts.find(({ id, name }) => [id, name].some((known) => known.toLowerCase() === typed.toLowerCase()));
+  const isTyped = (/** @type {string} */ known) => known.toLowerCase() === typed.toLowerCase();
+  const named = districts.filter(({ id, name }) => isTyped(name) || isTyped(districtName(id)));
+  const district = districts.find(({ id }) => id === typed) ?? (named.length > 0 ? named[0] : districts.find(({ id }) => isTyped(id)));
+  if (named.length > 1 && district?.id !== typed) throw new Error(`${count(named.length, "district")} have that name. Give one of their IDs: ${named.map(({ id }) => id).join(", ")}.`);
   return district ? { district: district.id } : { sites: typed.split(/[\s,]+/).filter(Boolean) };
 }

@@ -37,7 +37,7 @@ export async function scenesView(board, argument) {
     !!owner && make("p", "", "Only those of ", isolated(owner), ". ", link(address({ owner: "" }), "Show every team's")),
     !!page.partial && make("p", "warning", "Some open calls are in no scene here, since this node is still sorting them, or they are too many. ", link("#/calls", "The list of calls"), " has all that it knows."),
     pleasWarning(board.status?.calls),
-    ...unheard(board, []),
+    ...unheard(board, [], district),
   );
   heading.prepend(make("p", "hint corner", link("#/calls", "Search the calls"), saveButtons(board, { order: "urgent", ...(district && { district }) })));
   return {
@@ -99,7 +99,8 @@ function sceneCard(board, s, households) {
   const node = make("li", `card call scene ${s.owner && !s.news ? "acknowledged" : "open"}`,
     make("div", "grow",
       make("h3", "", make("span", "state", s.owner ? isolated(s.owner) : "Nobody has it"), link(page, isolated(s.title))),
-      !households && !!s.place && !!s.text && make("p", "words", make("q", "", isolated(s.text))),
+      !households && !!s.text && !s.text.startsWith(s.title.replace(/…$/, "")) && s.text !== s.said?.text && make("p", "words", make("q", "", isolated(s.text))),
+      !!s.said?.text && make("p", "words", make("span", "mark", "News"), make("strong", "", make("q", "", isolated(s.said.text)))),
       make("p", "why", `Urgency ${[s.urgency, s.reasons.join(" · ")].filter((part) => part !== "").join(": ")}`),
       make("p", "facts",
         !!s.teams && make("span", "mark silent", "Several teams: ", isolated(s.teams.join(", "))),

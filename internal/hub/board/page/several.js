@@ -45,11 +45,9 @@ function askAbout(board, calls, state, scene) {
   const closes = state === "closed";
   const { details, chosen, recount } = chooser(calls, { closes, unplaced: scene?.unplaced, hasMore: (c) => leftOut(c) > 0 });
   const form = closes ? { label: "Close the calls", fields: ["note?"] } : { label: "Acknowledge", fields: scene ? ["note?"] : ["owner?", "note?"] };
-  ask(board, { ...form, effect: onlyTicked }, { title: scene?.title, details }, (answers) => {
-    // An owner is checked against the teams at each call's scene, but for those that the question has shown.
-    const assignment = answers.owner ? { despite: calls.map((c) => c.owner) } : undefined;
-    return send(board, chosen(), { state, ...answers, ...assignment }, [` ${state}. `], assignment ? calls[0]?.id : scene?.id);
-  });
+  // An owner is checked against the teams at each call's scene, but for those that the question has shown.
+  ask(board, { ...form, effect: onlyTicked }, { title: scene?.title, details }, (answers) =>
+    send(board, chosen(), { state, ...answers, ...(answers.owner && { despite: calls.map((c) => c.owner) }) }, [` ${state}. `], scene?.id));
   recount();
 }
 

@@ -2,6 +2,7 @@
 
 import { byId, inputById, offer } from "./dom.js";
 import { reportedKinds } from "./find.js";
+import { districtName } from "./words.js";
 
 /** @type {string | undefined} the query that the controls were last set from */
 let shown;
@@ -20,7 +21,7 @@ export function showFilters(board, asked, calls, address) {
   const ranked = board.latest?.events.map((e) => [e.id, `${e.id}: ${e.title}`]) ?? [];
   offer("sift-event", new Map(event ? [[event, event], ...ranked] : ranked));
   /** @type {[string, string][]} */
-  const districts = board.districts.map((d) => [d.id, d.name]);
+  const districts = board.districts.map((d) => [d.id, districtName(d.id)]);
   offer("sift-district", new Map(district ? [[district, district], ...districts] : districts));
   // Guessed words would reveal what is hidden from a viewer.
   byId("sift-words").hidden = inputById("sift-q").disabled = board.status?.holder.role === "viewer";

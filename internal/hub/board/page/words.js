@@ -27,11 +27,16 @@ let districtNames = new Map();
  */
 export function learnNames(names, districts) {
   cloudletNames = new Map(Object.entries(names));
-  districtNames = new Map(districts.map((d) => [d.id, d.name]));
+  // A region spans states, and each may have a Washington County.
+  const all = districts.map((d) => d.name);
+  districtNames = new Map(districts.map((d) => [d.id, all.indexOf(d.name) === all.lastIndexOf(d.name) ? d.name : `${d.name} (${d.id})`]));
 }
 
-/** @param {string} id */
-export const districtName = (id) => districtNames.get(id) ?? id;
+/**
+ * @param {string} id
+ * @param {string} [name] for a district that the board has not learnt of yet
+ */
+export const districtName = (id, name = id) => districtNames.get(id) ?? name;
 
 /** @param {string} id */
 export const cloudletName = (id) => cloudletNames.get(id) ?? id;
@@ -76,10 +81,12 @@ export function firstFew(all, most, name, separator = ", ") {
   return [...joined(all.slice(0, most).map(name), separator), ...(all.length > most ? [` and ${(all.length - most).toLocaleString()} more`] : [])];
 }
 
+const toTenths = new Intl.NumberFormat([], { maximumFractionDigits: 1 });
+
 /** @param {number} n */
 export function bytes(n) {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(n, 1)) / 3));
-  return `${(n / 1000 ** power).toLocaleString([], { maximumFractionDigits: 1 })} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+  return `${toTenths.format(n / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
 /** @param {unknown} error */

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/operation"
+	"crest/internal/model/report"
+)
+
+// No ranking has counted the first report, when a drill begins. None has when it ends.
+func TestARealReportThatNobodyHasRankedOutlastsADrill(t *testing.T) {
+	s, ctx, list := openStore(t, t.TempDir()), t.Context(), operation.List{{}}
+	must(t, s.SetClock(time.Now(), time.Now(), 0))
+	for _, drill := range []bool{true, false} {
+		_, _, err := s.Save(ctx, &report.Report{Text: "fire"}, nil)
+		must(t, err)
+		list = append(list, operation.Operation{ID: operation.ID(time.Now().Add(100 * time.Millisecond).UnixMilli()), Drill: drill})
+		must(t, s.Follow(ctx, operation.Order{List: list}, isPleaText))
+		if drill && s.IsOfAnEndedOperation(1) {
+			t.Fatal("the drill lacks the report that it was to rank")
+		}
+	}
+	var wrong error
+	if s.IsOfAnEndedOperation(1) {
+		wrong = errors.New("the real report was left to the drill, which never ranked it")
+	}
+	knownbug.Always(t, "drill-keeps-unranked-reports", wrong)
+}

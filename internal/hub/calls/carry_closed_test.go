@@ -1,0 +1,42 @@
+package calls
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
+	"crest/internal/model/rules"
+)
+
+// A hub's desk has passed on Ben's call, and Cleo's was held for a mirror. Their cloudlet sends them two operations later.
+func TestAClosedCallDoesNotComeBackInALaterOperation(t *testing.T) {
+	dir := t.TempDir()
+	d := openDesk(t, dir, t.TempDir())
+	sent, passedOn, numbered, later := d.from("ana", 0), d.from("ben", 5000), d.from("cleo", 10_000), d.from("dee", 15_000)
+	held := numbered
+	held.Seq = 0
+	check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Calls: []call.Call{sent, held}, Through: call.Mark{Seq: sent.Seq}}}}}))
+	must(d.Hold([]*call.Quote{call.QuoteOf("p1", passedOn)}, noon))
+	for _, row := range d.rows() {
+		check(d.Rule(t.Context(), call.Decision{ID: row.ID, State: call.Closed, By: "lee"}, noon))
+	}
+	for n := range operation.ID(2) {
+		left := check(d.Unfinished(t.Context(), true))
+		d.stop()
+		book := check(ledger.Open(dir, rules.Default()))
+		next := operation.Operation{ID: operation.ID(noon.UnixMilli()) + n, Name: fmt.Sprint("storm ", n), By: "lee"}
+		if err := book.Begin(ledger.Beginning{Operation: next, Calls: left.Journal(noon), CallsSeen: left.Entries, Closed: left.Closed}); !errors.Is(err, ledger.ErrNextOperation) {
+			must(err)
+		}
+		must(book.Close())
+		d = openDesk(t, dir, t.TempDir())
+	}
+	defer d.stop()
+	d.deliver(passedOn, numbered, later)
+	if rows := d.rows(); len(rows) != 1 || rows[0].Seq != later.Seq {
+		t.Errorf("the last operation has %+v, and not only Dee's call", rows)
+	}
+}

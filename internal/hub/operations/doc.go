@@ -1,0 +1,47 @@
+// Package operations lets one cluster go from a drill to a storm. Service starts an operation, and opens or purges the ended ones for readers.
+// Lead has the cloudlets follow. The ledger's part is in its operation.go, and journal/operations.md has the reasons.
+//
+// # What an operation keeps
+//
+// Event IDs, announcements' numbers and each cloudlet's seq go on counting, so none is used twice. Hidden photos stay hidden, and
+// accepted losses are left behind.
+//
+//   - In doubt, a report is real. That goes for one that a cloudlet saved after a reboot without a link, for a plea that a new
+//     disk holds for its mirror, and for the last 9 s of a drill for each day that the cloudlet had been away, up to a minute.
+//   - A report that is carried by hand keeps its time, so a drill's export or bundle adds nothing to a storm: its reports count
+//     as saved before. Nor do the decisions that a site's staff made on a drill's calls.
+//   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt.
+//   - A cloudlet restarts as it follows, and refuses connections for a moment. One that runs an earlier release follows once it
+//     is upgraded, and its real calls arrive meanwhile.
+//
+// `--carry` takes along every call that is not closed, with its ID, owner and notes. Texts that crest could not read count as
+// calls here. Possible pleas always go along, also through a drill. Incidents do not. A closed call that its cloudlet has yet to
+// send is left out when it comes, in any later operation. Each author's first decision on a carried row with several messages
+// gets 409, once at each hub.
+//
+// Before a drill, the hubs ask every cloudlet that they have ever counted. They refuse while one does not answer or a call is
+// open, since real people would be taken for actors. Such a cloudlet must return, or be retired. A report that a cloudlet saves
+// before its form says "exercise" is real. Its call shows in the drill, with `real` set and `exercise` false in every format.
+// Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. The
+// first rankings after a real operation also count what that one had not ranked.
+//
+// # Ended operations
+//
+// Reading one serves rankings, events, incidents, calls, rulings, steps and the timeline, but nothing that needs a cloudlet. A
+// hub that was added later has no previews of photos. A hub keeps one ended operation open at a time, and first sorts its calls
+// again. `crest export` and `crest audit` cover the running one.
+//
+// A backup holds the ended operations too. Restoring one from an earlier operation does not bring that operation back: the
+// witnesses and the cloudlets remember the switch. The hubs file the backup as the ended operation, begin the running one again,
+// empty, and get its calls from the cloudlets. A call that was carried gets the owner that the backup gives it. The running
+// operation's decisions and rulings are lost, but its event IDs stay if a hub's witness survives.
+//
+// # Exports and purges
+//
+// A call that was carried over stays until the later operation is purged too. An export has operation.json, rankings.jsonl (the
+// newest revision of each epoch, followed by its districts), calls.jsonl (with each message, decision and possible plea),
+// calls.csv, incidents.jsonl and changes.json, and unless it is redacted, rulings.json and timeline.csv.
+//
+// Of several hubs, each restarts once, and the leader last. A hub also deletes the folders that restores have set aside since
+// that operation began. If a backup from before a purge is restored, the hubs purge the operation again.
+package operations
