@@ -72,7 +72,7 @@ Every ranking was checked. In virtual time, computing is free.
 | 1,000 cloudlets, real processes, epochs of 60 s, three runs | 3.25 to 3.41 | **9.1 to 11.0** |
 
 But for that one link, no first ranking lacked a healthy cloudlet. The goals of 2 s and 5 s are missed.
-From the seventh epoch, when the window is full, the new leader waits for links although copies were sent. In three of those four failovers, seven or eight cloudlets were not quiet, and in the last the leader sent a few 5 to 15 KB. That is not traced further.
+From the seventh epoch, when the window is full, the new leader waits for links although copies were sent. In three of those four failovers, seven or eight cloudlets were not quiet, and in the last the leader sent a few 5 to 15 KB. [That was traced later](who-a-new-leader-waits-for.md).
 On real processes, the new leader took 0.7 to 3 s to have the pushes, and then needed pulls and samples.
 
 Five hubs showed one more cause. A later candidate could win the pre-votes of two other followers, and had no copies. A follower now turns it down while an earlier one is bidding. One such failover fell from 29.7 s to 7.6, in a run whose course had changed.

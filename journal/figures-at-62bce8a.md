@@ -99,7 +99,7 @@ Only [e62e221](figures-at-e62e221.md#on-separate-machines) has run on 1,000 mach
 
 ## Event identity
 
-[`crest-bench generate` and `score`](../docs/workloads.md), one run each, on seeds 9701 to 9704. The worlds were tuned on, but not the seeds. Cells are events shown once, of 25 (goal 24); F1 (0.98 daily, 0.95 always);
+[`crest-bench generate` and `score`](../docs/benchmark.md#workloads), one run each, on seeds 9701 to 9704. The worlds were tuned on, but not the seeds. Cells are events shown once, of 25 (goal 24); F1 (0.98 daily, 0.95 always);
 and needless changes an hour (1). The top 3 were never absent. The last column is the best that the reports allow: the same matcher [given the true groups](mentions-and-evacuees.md), on other seeds.
 
 | Workload | Now | Before | Best |
@@ -122,7 +122,7 @@ In a small, model-written scene that was only scored, **73%** of the real events
 
 ## Under faults
 
-[`crest-bench torture --for 4m --rate 60`](../docs/promises.md#the-torture) with every kind of fault, at commit 52a2bb3, on new seeds and a shared machine. No answer was wrong, and nothing was lost. It cuts no machine's power.
+[`crest-bench torture --for 4m --rate 60`](../docs/simulator.md#the-torture) with every kind of fault, at commit 52a2bb3, on new seeds and a shared machine. No answer was wrong, and nothing was lost. It cuts no machine's power.
 
 | Seed | Hubs, mirrors, epoch, round trip | Faults | Reports | Rankings, each equal to an independent count | Deadlines missed |
 |---|---|---|---|---|---|
@@ -136,5 +136,5 @@ No receipt was lost, and the tortures kept every promise. The recorder flagged [
 With 2 s epochs, a round trip of 0.6 s and 300 reports a second, [rankings fall behind](bugs/bug-late-on-full-links.md): on seed 77501, 62bce8a missed **40 deadlines, by up to 17 s**, and 3babf29 had first rankings **over 12 s** late.
 
 In 689 generated storms with faults, and 64 more on the final rules, no move of over half of an event's reports, and at least four, to a ranked event went unannounced (`go test ./test/identity -run Faults -storms N -storm-reports 12000`).
-[Moves are found in samples](../docs/identity.md#announcements): among unranked events of under eight reports, **four in eight storms were missed**.
+[Moves are found in samples](../docs/ranking.md#which-reports-are-one-event): among unranked events of under eight reports, **four in eight storms were missed**.
 After a hub outage of 40 s, with 2 s epochs and full budgets, the skipped epochs took up to 125 s to follow.

@@ -136,7 +136,7 @@ Real hubs need 10 s: with shorter epochs, faults can delay rankings by several e
 
 ## Event identity
 
-[`crest-bench generate` and `score`](../docs/workloads.md), at 28f1918, with seeds 9601 to 9608 and 9701 to 9708, which were never used for tuning.
+[`crest-bench generate` and `score`](../docs/benchmark.md#workloads), at 28f1918, with seeds 9601 to 9608 and 9701 to 9708, which were never used for tuning.
 Each of eight worlds ran twice at each of six sizes. Cells are means of: events shown once, of 25; F1; and needless changes an hour.
 
 | Cloudlets, reports an hour | All worlds | World | All sizes |
@@ -214,11 +214,11 @@ How much of their delay is the machine's is not known.
 On [14 separate machines](separate-machines.md), two earlier runs met 78 faults, 48 of them power cuts. None of 94,871 acknowledged reports was lost or
 doubled, and all 125 rankings were right. Two of 96 epochs were late, at 7.5 and 10.3 s. A build without fsync lost 148 reports, and was caught.
 
-Seeds 1 to 100,000 of the [simulation](../docs/benchmark.md#simulation) all pass at 6155a54.
+Seeds 1 to 100,000 of the [simulation](../docs/benchmark.md) all pass at 6155a54.
 
 ## On separate machines
 
-One run of each, by [the method](../docs/scale.md): three 4-core hubs and one-core cloudlets, for 2 warm-up and 36 timed epochs of 20 s.
+One run of each, by [the method](../docs/benchmark.md#on-several-machines): three 4-core hubs and one-core cloudlets, for 2 warm-up and 36 timed epochs of 20 s.
 Each epoch replays five minutes of reports. Links carry 64 to 512 kbps under `tbf`, with a 600 ms round trip and 2% loss each way.
 With `--photo-share 0.07`, real photos arrive about as fast as they would in real time.
 

@@ -2,7 +2,7 @@
 
 Positions in the text gave no place, relatives' pins made events in Dubai, the form's landmark turned
 "my grandmother is alone" into "Mill Bridge down", one house written three ways was three events, and two
-houses on a street were one. [The manual](../docs/places.md) has the rules and the accuracy. This is why they are so.
+houses on a street were one. [The manual](../docs/reading.md#where-a-report-is) has the rules and the accuracy. This is why they are so.
 
 The scores below are `crest-bench score` on generated worlds of 40 cloudlets, 100,000 reports an hour and
 8 epochs, one seed each: events shown once of 25, and F1. Differences of 0.25 are within the noise of a seed.

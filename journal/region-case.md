@@ -5,7 +5,7 @@
 Grouping was tuned on maps of at most 64 towns, in which nearly every name is unique. Real disasters cover hundreds of counties, where names repeat.
 No workload could show what that does, and the scorer had no measure for a row that joins far scenes or for an ID that changes its meaning.
 
-The workload and its measures were written without reading `step/learn`, and before any tuning. [docs/workloads.md](../docs/workloads.md#the-region) defines both.
+The workload and its measures were written without reading `step/learn`, and before any tuning. [docs/workloads.md](../docs/benchmark.md#workloads) defines both.
 
 ## Where 2664c3bb stands
 

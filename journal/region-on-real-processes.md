@@ -131,4 +131,4 @@ A cloudlet's memory, the bytes down and the steady delay got worse. That is not 
 ## A difference that was the simulator's
 
 With 1,000 cloudlets and a failover, `crest-bench simulate` found a district's `unresolved` to differ from the centralized one. The first guess was the parts of the catalog, but it also showed with whole catalogs, and at f1b54120.
-The simulation's ledger passes the state through JSON at a failover, which drops the register of retired events. The real ledger puts it back. That shows only with over 500 faded events. With the register kept, two runs were equal in all 12 epochs. That fix to `rounds/memledger` is not merged yet.
+The simulation's ledger passes the state through JSON at a failover, which dropped the register of retired events. The real ledger puts it back. That shows only with over 500 faded events. With the register kept, two runs were equal in all 12 epochs. `rounds/memledger` now keeps it.

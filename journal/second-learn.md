@@ -5,7 +5,7 @@
 [On 13 machines](state-on-many-machines.md), the state's rankings took 4.5 to 17 s, although the pushes were in after 1 s. The simulator repeats those epochs from the same seeds, down to the cloudlets that they lack.
 A trace there showed that three of four epochs without a failover had a second count. Two were for an event that had reached the top 25 since the learning cut, 120 s before. The third only divided a guard.
 
-The guess had been that districts cause most second counts. They cause none: a district's new event [waits for the next epoch](../README.md#known-issues). So publishing the top 25 first would have gained nothing.
+The guess had been that districts cause most second counts. They cause none: a district's new event [waits for the next epoch](../docs/known-issues.md). So publishing the top 25 first would have gained nothing.
 
 A second count cannot be made quick there. Its floor is 4.5 s, since 1,000 questions of 300 to 500 bytes must leave through 2 Mbit/s. Without one, the floor is 1.25 s, the time that tells a dead cloudlet from a lost packet.
 

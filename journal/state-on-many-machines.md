@@ -2,7 +2,7 @@
 
 ## The questions
 
-1. **What is the state case's delay on real processes?** On 32 cores, 1,000 cloudlets all work in the same second after a cut, so [their delay measures the queue for the cores](../docs/scale.md).
+1. **What is the state case's delay on real processes?** On 32 cores, 1,000 cloudlets all work in the same second after a cut, so [their delay measures the queue for the cores](../docs/benchmark.md#on-several-machines).
    Virtual time has no CPU at all, and so cannot say whether a hub of 4 cores learns 64 districts in time. Only more machines can give each hub its own 4 cores, and the cloudlets enough.
    The smallest cluster for that is three hubs of 4 cores, and ten machines of 8 cores with 100 cloudlets each.
 2. **Do the new formats keep every receipt, ranking and decision through real power cuts?** A killed process keeps what it had not synced, and the one test that drops unsynced writes covers a lone cloudlet.
@@ -16,7 +16,7 @@
 
 ## The state's peak, three times
 
-Each run was `crest-bench generate --case state` with true five-minute epochs, 64 districts and [`host --cluster`](../docs/scale.md), on those 13 machines. The leader was killed at the third cut.
+Each run was `crest-bench generate --case state` with true five-minute epochs, 64 districts and [`host --cluster`](../docs/benchmark.md#on-several-machines), on those 13 machines. The leader was killed at the third cut.
 Links and lines were emulated on each machine. The machines' speeds vary, and their traffic is tunnelled. Seconds are until the first ranking, and in brackets until one had every healthy cloudlet.
 
 | Commit, seed, share failing | From cold | Second epoch | Leader killed | Fourth | Leader's CPU an epoch; memory | Checked |
@@ -31,7 +31,7 @@ Links and lines were emulated on each machine. The machines' speeds vary, and th
   The guess had been calls and `Learn`. Sparing light latecomers that work left the total as it was in the third run, which had twice the failures and 12 revisions in one epoch. It was not profiled. A follower takes 35 s.
 - **A failover is the worst gap.** The first ranking comes in 8 to 10 s, but the few healthy cloudlets that it lacks wait for a revision, which takes four exchanges and starts again at each new failure.
 - **The third run has one violation, of the benchmark's own,** so by its rule those figures do not count. The killed leader restarts 150 s after the last cut, and `host` asked it for its steps in that same second, before it listened. End such a run with an epoch that kills nobody.
-- **Districts were compared with `crest rank`,** which shares the step's code. Only [the torture](../docs/promises.md#the-torture) counts them independently, on nine cloudlets.
+- **Districts were compared with `crest rank`,** which shares the step's code. Only [the torture](../docs/simulator.md#the-torture) counts them independently, on nine cloudlets.
 - The third run's links carried 36 KB a cloudlet and epoch, with calls. The fullest terminal used 22% of its budget.
 
 The three runs and their set-up took 92 core-hours.

@@ -33,3 +33,38 @@ It also found that this test's five minutes of slack turn off the check that bur
 ## A restart during an export
 
 `TestDistrictsAtNodesThatWorkApart` failed once in three full runs, on a busy machine: a killed cloudlet came back, found its folder locked for over 500 ms, and exited. By the code, the holder was the test's own export, which reads a stopped cloudlet's folder. An operator's would do the same. A starting cloudlet now waits up to a minute for readers, and still refuses another cloudlet at once.
+
+## Four tests that failed once on a starved machine
+
+Each ran 15 times at 21001be6, on five cores that other work shared, at a load of 50 to 200.
+
+| Test | Failures | Cause |
+|---|---|---|
+| `TestAPatchGoesOnWhereAKilledCloudletLeftIt`, `TestAReturningCloudletDoesNotTryACancelledRelease` | One each, in the same run | Both waited their minute in vain for a patch, while the hub went on ranking in under 0.2 s. Making one took about 10 CPU-seconds. So starvation is the likely cause, but the logs do not prove it. |
+| `TestAnEventsReportsComeInPagesFromAnyHub`, `TestASiteWithoutALinkIsServedByHand` | None | Not traced. |
+
+The first two failed again in a full run, at a load of 250. No limit was changed, and the product was made quicker. Between stripped programs of 75 MB, two thirds of the time went to indexing the old one, three times over.
+
+| Every so many bytes are indexed | Making a patch from 21001be6, s | Its bytes |
+|---|---|---|
+| 2, as before | 12.6 | 409,773 |
+| 4 | 6.1 | 413,701 |
+| **8** | 4.4 | 422,948 |
+| 16 | 3.9 | 444,650 |
+
+Each ran once. A machine that is starved three times as badly can still fail those tests.
+
+## Two tests that raced with the product
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader`, one run in four | It waited for a partial ranking after its cut. But a cloudlet is back through a follower in under 3 s, so none need come. A probe that looked 3 s late found none in 17 of 24 runs. The first guess, a link that had gone through a follower from the start, was wrong in all 24. | It waits until the cut has swallowed bytes, and then has reports from both cloudlets counted. A second reader found it as strict. |
+| `TestInABrowserAnAddressOutlastsTheQuestionAboutDanger`, once | It waited for a field that the form before the receipt has too. | It first waits for the receipt's own button. |
+
+## The torture of every fault, twice
+
+`TestEveryKindOfFault` failed in a full run at 362eb3b7, because no ban had been tried. It then ran nine times, side by side, to trace that.
+
+- **The admin was stuck.** It asked for a photo that a restore had lost. The gallery waited a second for that photo, and the API then asked the leader and had it wait again. So the 404 always came after the client's 2 s, and the client retried until the faults ended. One of the nine runs showed the same.
+  The gallery no longer waits for an unlisted photo, since the API's second look does that job. The test is unchanged.
+- **One of the nine broke `exact` and `asked`, and is not traced.** In one partial ranking, two reports of one phone at p001 did not count, where the judge expected them. Both were among ten that p000 was then counting for p001, as carried copies. `crest verify` passed that ranking, so either the copies had not reached p000's cut, or the judge is wrong about them.

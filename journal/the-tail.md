@@ -10,7 +10,7 @@ The price is that such a run would not notice a cloudlet that reads otherwise th
 
 ## Results
 
-Delay in seconds until a ranking had every healthy cloudlet. The night and the peak have districts, which come in the same step. Every ranking and budget was checked. [The commands](../docs/scale.md#a-large-fleet-on-one-machine).
+Delay in seconds until a ranking had every healthy cloudlet. The night and the peak have districts, which come in the same step. Every ranking and budget was checked. [The commands](../docs/benchmark.md).
 
 | Case | Commit | Seeds | Epochs | Median | p99 | Worst |
 |---|---|---|---|---|---|---|

@@ -73,7 +73,7 @@ Weak pointers still depend on when the collector runs. They only decide whether 
 
 ## The 85 words that were in no row
 
-The judge wanted every later message of a caller in a row, at any age. [The promise](../docs/calls.md#later-messages) ends after three hours at a cloudlet where the sender has not called. No earlier run was long enough to show the difference. The run's record gives these counts, by the sender's ticked calls:
+The judge wanted every later message of a caller in a row, at any age. [The promise](../docs/calls.md#one-row-for-each-household) ends after three hours at a cloudlet where the sender has not called. No earlier run was long enough to show the difference. The run's record gives these counts, by the sender's ticked calls:
 
 | The message came | In a row | In none |
 |---|---|---|

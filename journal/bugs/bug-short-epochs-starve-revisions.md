@@ -64,3 +64,27 @@ With a budget of 12,000 bytes, a returning cloudlet catches up with about one ep
 After a cut of 20 s among 5 s epochs, three of four seeds left one epoch partial for good. A job now stays open while a cloudlet that returned in time waits for room, for up to 24 epochs (`TestARecentRankingWaitsForRoomOnAFullLink`).
 A new leader reopened only the latest ranking, and those that owe reports, so with a failover during that cut one epoch stayed partial. [That is fixed](bug-full-link-misses-a-revision.md).
 The torture's `revised` violation of seed 92003 fits that. Its `rejoins` of seed 92500 was not reproduced.
+
+## A resting job did not know that it was outrun
+
+When more lone reports got rows, the test's second revision came at 48.7 s, and the limit is 48. A trace of commits and questions showed that five commits had ended that job's attempts before it counted two.
+It counted only when it was next driven, which was after the ranking that decides on the right of way. Now each commit counts the attempts that it ends.
+
+Cells are when the two partial rankings were complete, and the latest first ranking, in seconds. A dash is never. The load ends at 56 s.
+
+| Seed | Before | Counted at the commit | And a late hub gives way after four | And a late hub never does (kept) |
+|---|---|---|---|---|
+| 1, the test's | 35.5, 48.7; 4.2 | 34.2, 39.3; 4.2 | 34.2, 39.3; 4.2 | 34.2, 39.3; 4.2 |
+| 2 | 76.9, -; 3.2 | 40.5, 49.1; **6.1** | 40.5, 49.1; **6.1** | **-, -**; 3.6 |
+| 3 | 48.7, 55.2; 3.6 | 51.2, 63.9; 3.9 | 48.6, 57.2; 3.4 | 44.6, 52.4; 3.2 |
+| 6 | 60.9, 19.2; 4.4 | 65.4, 19.8; 4.9 | 33.2, 19.8; 4.9 | 35.6, 19.8; 4.9 |
+| 8 | 32.9, 38.7; 4.3 | 32.9, 36.7; 4.3 | 32.9, 39.3; 4.3 | 32.9, 39.3; 4.3 |
+| 9 | 81.1, 86.6; 4.1 | 60.1, 40.2; **7.3** | 58.6, 40.2; 4.1 | 59.0, 40.2; 4.1 |
+| 10 | 44.3, 35.8; 4.5 | 34.7, 36.3; 4.5 | 34.7, 36.3; 4.5 | 34.7, 36.3; 4.5 |
+| 13 | 32.4, 88.3; 4.9 | 28.2, 48.9; 4.9 | 44.5, 109.2; **6.1** | 42.7, 90.0; 4.9 |
+
+Counting sooner gave more rights of way, and a hub that was 2 to 3 s behind then fell over 5 s behind. So only a prompt hub gives way now: overload may cost old epochs their time, and never the new one. The variant was chosen on these same seeds.
+With such short epochs, half of them still miss 48 s. In every run, each report counted in some ranking.
+On eight new seeds, 20 to 27, both revisions were in by 48 s in four runs before and in five after. But seed 22's two epochs now stayed partial, as seed 2's did. The latest first ranking took 4.9 s before, and 4.2 after.
+
+**A wrong guess** was that the three epochs between two rights of way were the cause. Granting again at once when one has served changed nothing for the test, since no grant had been made. That is the commit "Try granting the right of way again at once when it has served".
