@@ -13,7 +13,7 @@ var version string
 
 // dialect must rise with each release that cannot rank together with the one before: one that changes
 // step.Version, the hubs' log, or any message outside the base protocol (package lifeline).
-var dialect = "3"
+var dialect = "4"
 
 // Platform is the system and processor that the build runs on.
 const Platform = runtime.GOOS + "/" + runtime.GOARCH

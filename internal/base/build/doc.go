@@ -5,7 +5,7 @@
 // crest opens what every earlier release stored, and refuses later formats.
 //
 //   - Settings, `cluster.json`; the hubs' memo: 3.
-//   - The dialect: 3.
+//   - The dialect: 4.
 //   - The computation (`/v1/steps`): 7.
 //   - `held.cache`: 5.
 //   - A cloudlet's or mirror's folder: 6.
