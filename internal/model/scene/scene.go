@@ -41,6 +41,7 @@ type Member struct {
 	// Report is its crew's last, which was made at the Unix millisecond Reported.
 	Report   call.Report
 	Reported uint64
+	Return   Return
 }
 
 // News sums up the messages of a row that no commander has seen.
