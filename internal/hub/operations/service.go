@@ -86,6 +86,7 @@ func (s *Service) Withheld() error {
 // Run returns nil when ctx ends. Any error asks for the hub to start again.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.reading.close()
+	s.tellRoom()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.awaitNext(ctx) })
 	group.Go(func() error { return s.keepErasing(ctx) })
@@ -118,6 +119,9 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	}
 	if s.Clock.Doubting() { // Its time would put reports on the wrong side of the switch.
 		return ended, errUnsureOfTime
+	}
+	if err := s.checkRoom(ctx); err != nil {
+		return ended, err
 	}
 	left, err := s.callsToCarry(ctx, ended, r)
 	if err != nil {
