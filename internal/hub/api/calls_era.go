@@ -2,13 +2,16 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"crest/internal/hub/calls"
 )
 
-var errOtherEra = fail(http.StatusGone, `this "since" is from before a restore, a change of places or borders, or a node's work by itself; ask for the whole list again`)
+var errOtherEra = fail(http.StatusGone, `this "since" or "after" is from before a restore, a change of places or borders, or a node's work by itself; ask for the whole list again`)
 
 // era is a span in which the index of calls logs all that changes a list. The index knows nothing of places and borders, of a
 // restore until its next entry, or of another index at the same address. Each of those begins an era, with versions of its own.
@@ -58,6 +61,29 @@ func (s *server) awaitVersion(ctx context.Context, since uint64) error {
 		return err
 	}
 	return s.Calls.CatchUp(ctx, calls.Patience)
+}
+
+// nextOf makes a page's "next" of the index's bookmark. It adds how far this hub has come, since another may serve the next page.
+// The page must be read first.
+func (s *server) nextOf(e era, bookmark string) string {
+	if bookmark == "" {
+		return ""
+	}
+	counts, _ := s.Calls.Counts()
+	return fmt.Sprint(bookmark, "-", e.versionOf(counts))
+}
+
+// readAfter is the reverse of nextOf. Both are zero for a first page.
+func readAfter(after string) (bookmark string, reached uint64, _ error) {
+	if after == "" {
+		return "", 0, nil
+	}
+	bookmark, version, _ := strings.Cut(after, "-")
+	reached, err := strconv.ParseUint(version, 10, 63)
+	if err != nil || bookmark == "" {
+		return "", 0, calls.ErrBadPage
+	}
+	return bookmark, reached, nil
 }
 
 // undoOffset makes an "undo" of an entry's number, which a restore or a node that works by itself gives to another decision.

@@ -52,7 +52,9 @@ type keptCalls struct {
 	setting rowSetting
 	rows    []calls.Row
 	hashes  []uint64
-	page    callsPage
+	// bookmark is the index's part of the page's Next.
+	bookmark string
+	page     callsPage
 	// bodies go by the edition that their reader has.
 	bodies map[string]*body
 }
@@ -67,7 +69,6 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 	}
 	asked, kept := r.URL.Query(), &keptCalls{}
 	have := asked.Get("have")
-	q.After = asked.Get("after")
 	if s.fetchDoubtful(r.Context(), q); q.After == "" && q.since == nil {
 		asked.Del("have")
 		kept = s.keptPage(readerKey{asked.Encode(), sightOf(r)}, q.Limit)
@@ -102,6 +103,7 @@ func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have 
 	}
 	if kept.bodies == nil || counts != kept.page.Counts || !slices.Equal(waiting, kept.page.Waiting) {
 		kept.page.Version, kept.page.Counts, kept.page.Waiting, kept.bodies = q.era.versionOf(counts.Counts), counts, waiting, map[string]*body{}
+		kept.page.Next = s.nextOf(q.era, kept.bookmark)
 	}
 	had, known := s.editions.Get(have)
 	if !known {
@@ -129,17 +131,17 @@ func (s *server) stands(kept *keptCalls, setting rowSetting, now time.Time, coun
 		return true
 	}
 	// The later pages must go on from the list as it is now, since a row may have moved into them.
-	next := s.Calls.Renew(kept.query, kept.page.Next)
-	if !s.Calls.Stands(kept.query, was.Version, kept.rows, kept.page.Next) {
+	next := s.Calls.Renew(kept.query, kept.bookmark)
+	if !s.Calls.Stands(kept.query, was.Version, kept.rows, kept.bookmark) {
 		return false
 	}
-	kept.page.Next = next
+	kept.bookmark = next
 	return true
 }
 
 func (s *server) refill(kept *keptCalls, r *http.Request, q callsQuery, setting rowSetting) error {
 	found, err := s.findCalls(r, q)
-	page, hashes, all := callsPage{Calls: make([]json.RawMessage, len(found.Rows)), Gone: found.Gone, Next: found.Next}, []uint64{}, xxhash.New()
+	page, hashes, all := callsPage{Calls: make([]json.RawMessage, len(found.Rows)), Gone: found.Gone}, []uint64{}, xxhash.New()
 	for i := 0; i < len(found.Rows) && err == nil; i++ {
 		page.Calls[i], err = json.Marshal(&found.Rows[i])
 		hashes = append(hashes, xxhash.Sum64(page.Calls[i]))
@@ -150,7 +152,7 @@ func (s *server) refill(kept *keptCalls, r *http.Request, q callsQuery, setting 
 	}
 	page.Edition = fmt.Sprintf("%016x", all.Sum64())
 	s.editions.Add(page.Edition, hashes)
-	kept.query, kept.setting, kept.rows, kept.hashes, kept.page, kept.bodies = q.Query, setting, found.Rows, hashes, page, nil
+	kept.query, kept.setting, kept.rows, kept.hashes, kept.bookmark, kept.page, kept.bodies = q.Query, setting, found.Rows, hashes, found.Next, page, nil
 	return nil
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -33,7 +34,8 @@ type callsQuery struct {
 // callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
 func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	since, err := queryNumber(r, "since")
-	if err := cmp.Or(err, s.awaitVersion(r.Context(), since)); err != nil {
+	bookmark, reached, badAfter := readAfter(r.URL.Query().Get("after"))
+	if err := cmp.Or(err, badAfter, s.awaitVersion(r.Context(), max(since, reached))); err != nil {
 		return q, err
 	}
 	if q.wait, err = textsWait(r); err != nil {
@@ -41,12 +43,18 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	}
 	q.era = s.era()
 	asked := r.URL.Query()
+	if _, err := s.indexVersion(q.era, reached); errors.Is(err, errOtherEra) && asked.Get("since") == "" {
+		return q, calls.ErrStalePage
+	} else if err != nil {
+		return q, err
+	}
 	area, err := ranking.ParseQuery("", asked.Get("bbox"), "")
 	text := strings.TrimSpace(asked.Get("q"))
 	order, isOrder := callOrders[asked.Get("order")]
 	newest, _ := s.Ledger.NewestRules()
 	q.Query = calls.Query{
 		Box: area.Box, Site: s.Ledger.FixedSites(), Rules: newest, Places: s.gazetteerOf(newest), Kind: asked.Get("kind"), Order: order, Now: s.Now(), History: shortHistory,
+		After: bookmark,
 	}
 	if len(text) <= maxSearchBytes {
 		q.Search = calls.NewSearch(text)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"testing"
 
@@ -159,4 +160,47 @@ func TestAReaderCannotMakeTheHubKeepAReplyForEachEdition(t *testing.T) {
 		t.Errorf("it keeps %d pages more", pages)
 	}
 	runtime.KeepAlive(h)
+}
+
+// Three hubs take the same entries, each at its own pace. One that refuses a page then catches up, and is asked again.
+func TestACopyStaysTrueWhicheverHubServesEachPage(t *testing.T) {
+	for seed := range uint64(4) {
+		dice, committed := rand.New(rand.NewPCG(seed, 0)), []call.Call{}
+		var hubs []*hub
+		taken := map[*apitest.Hub]int{}
+		catchUp := func(made *apitest.Hub) {
+			for _, plea := range committed[taken[made]:] {
+				made.Call("p0", plea)
+			}
+			taken[made] = len(committed)
+		}
+		for range 3 {
+			hubs = append(hubs, newHub(t))
+		}
+		balanced := *hubs[0]
+		balanced.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			h, answer := hubs[dice.IntN(len(hubs))], httptest.NewRecorder()
+			if h.ServeHTTP(answer, r); answer.Code != http.StatusOK { // A lone hub has no leader to wait for.
+				catchUp(h.Hub)
+			}
+			h.ServeHTTP(w, r)
+		})
+		c := callsCopy{query: "&limit=2"}
+		for step := range 12 {
+			for range 1 + dice.IntN(5) {
+				committed = append(committed, apitest.Attic(uint64(len(committed)+1)))
+			}
+			if catchUp(hubs[dice.IntN(len(hubs))].Hub); step%3 == 0 {
+				c.rows = nil
+			}
+			c.update(&balanced)
+			if step%3 == 2 {
+				for _, h := range hubs {
+					catchUp(h.Hub)
+				}
+				c.update(&balanced)
+				c.check(hubs[0], fmt.Sprint("step ", step))
+			}
+		}
+	}
 }
