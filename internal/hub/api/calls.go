@@ -123,6 +123,7 @@ func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 	s.presentRows(holderOf(r), rows, s.Now(), true)
+	calls.NoteShown(r.Context(), rows)
 }
 
 func (s *server) presentRows(reader access.Holder, rows []calls.Row, now time.Time, withEvents bool) {

@@ -119,6 +119,7 @@ func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have 
 		}
 		kept.bodies[have] = newBody(data)
 	}
+	calls.NoteShown(r.Context(), kept.rows)
 	return kept.bodies[have], kept.page.Edition, nil
 }
 

@@ -161,6 +161,9 @@ func (s *server) getScenes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i := range page.Scenes {
+		calls.NoteShown(r.Context(), page.Scenes[i].Households)
+	}
 	if !asked.Has("districts") {
 		page.Districts = nil
 	}
@@ -217,6 +220,7 @@ func (s *server) getScene(r *http.Request) (any, error) {
 	if shown == nil {
 		return nil, cmp.Or(err, calls.ErrNoScene)
 	}
+	calls.NoteShown(r.Context(), shown.Households)
 	for _, t := range s.Ledger.Tokens() {
 		if t.Role == access.Crew && t.Revoked == nil && isOwnScene(found.Scene, t.Districts) && reader.Role >= access.Observer {
 			shown.Crews = append(shown.Crews, t.Name)

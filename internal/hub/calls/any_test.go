@@ -171,11 +171,11 @@ func TestEntriesOfAnyFormatSortIntoRowsThatAddUp(t *testing.T) {
 	})
 }
 
-// checkSeen fails if a decision that has passed its check settles a message that its maker did not see, other than a crowd's repeat.
+// checkSeen fails if a decision that has passed its check names a message that its maker did not see, other than a crowd's repeat.
 func checkSeen(t *rapid.T, x *draftIndex, d *call.Decision, seen []scene.Item) {
 	for it := range x.items(x.rowByID(hashOf(d.ID)), false) {
 		known := func(other scene.Item) bool { return other.Ref == it.Ref || it.Words != 0 && other.Words == it.Words }
-		if d.State != call.Open && !slices.ContainsFunc(seen, known) {
+		if !slices.ContainsFunc(seen, known) {
 			t.Fatalf("%+v covers %+v, which its maker did not see", d, it)
 		}
 	}

@@ -170,38 +170,6 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time, 
 	return left, err
 }
 
-type doubtKey struct{}
-
-// Doubting has a decision refused if doubts says that its version of a row may be another history's. news is the Counts.Version that its maker must have seen.
-func Doubting(ctx context.Context, doubts func(id string, news uint64) bool) context.Context {
-	return context.WithValue(ctx, doubtKey{}, doubts)
-}
-
-func (r *Register) isDoubted(ctx context.Context, named *row, d *call.Decision) bool {
-	hasHadNews := max(named.Alarmed, named.Noted) > 1 // Its first version is the same everywhere.
-	if d.Seen == 0 || d.Undo != 0 {
-		return false
-	} else if d.SeenOf != nil {
-		return *d.SeenOf != r.Offset && (hasHadNews || named.Ended != 0)
-	}
-	doubts, _ := ctx.Value(doubtKey{}).(func(string, uint64) bool)
-	return doubts != nil && hasHadNews && doubts(named.ID, max(named.Raised, named.NotedAt))
-}
-
-// mayBeOfLostHistory is true of each author's first decision on a row that has had news since a restore. The version that they
-// saw may be of the history that was lost, with other words in it. No number can tell, so they are asked once to read it again.
-func (r *Register) mayBeOfLostHistory(named *row, d *call.Decision) bool {
-	if settles := d.Seen != 0 && d.Undo == 0 && d.State != call.Open; !settles || named.Retold == 0 {
-		return false
-	}
-	type view struct {
-		row, by string
-		restore uint64
-	}
-	_, cautioned := r.cautioned.LoadOrStore(view{named.ID, d.By, named.Retold}, true)
-	return !cautioned
-}
-
 // viewWhole reads an index that has the whole journal. A partial one may put the same calls in other rows.
 func (r *Register) viewWhole(ctx context.Context, read func(index) error) error {
 	if err := r.CatchUp(ctx, Patience); err != nil {
@@ -279,7 +247,7 @@ func (x index) checkState(d *call.Decision) error {
 	case d.Undo != 0 || d.Seen == 0:
 		return nil
 	}
-	missesNews := d.State != call.Open && d.Seen < named.Alarmed
+	missesNews := d.MindsNews() && d.Seen < named.Alarmed
 	missesClose := d.State != call.Closed && named.State() == call.Closed && d.Seen < named.Ended
 	if missesNews || missesClose || d.Seen > named.Version {
 		return ErrMissed
@@ -315,10 +283,8 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
-	if d.Report == call.Rescued { // Every word of a caller's must reach a commander, and so must a conflict.
-		if _, isDisputed := x.dispute(r); isDisputed || x.isUnread(r) {
-			state = ""
-		}
+	if d.Report == call.Rescued && x.needsCommander(r) {
+		state = ""
 	}
 	like := call.Cover{State: cmp.Or(state, r.State())}
 	like.Intent = intentOf(d, r.State(), like.State)
@@ -352,7 +318,7 @@ func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left i
 		case r == named:
 			x.cover(e, d, r, d.State)
 		case state == d.State && !givesCharge, state == call.Closed && d.State != call.Open:
-		case d.State != call.Open && hasNews(r):
+		case d.MindsNews() && hasNews(r):
 			left++
 		default:
 			x.cover(e, d, r, d.State)
@@ -396,7 +362,7 @@ func (s *sorter) apply(d *call.Decision, refused bool) {
 		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site, d.Report, false}
 		said.OnlyNote = d.Note != "" && d.State == "" && d.Undoes == 0 && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil && d.Report == ""
 		lapsed := slices.ContainsFunc(d.Covers, func(c call.Cover) bool { return c.Lapsed })
-		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes, Restored: d.Restored, Lapsed: lapsed})
+		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes, Restored: d.Restored, Lapsed: lapsed, Unlooked: isUnlooked(d)})
 		s.store(key(attemptsTable, d.Key), func(c coder) { numbers(c, &s.head.Entries) })
 		if v.Missed = refused; !refused {
 			s.reply(d)

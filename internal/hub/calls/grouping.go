@@ -276,17 +276,17 @@ func (x index) memberOf(number uint64, h *homes) *scene.Member {
 	q := &quoter{index: x, read: map[uint64]*message{number: first}}
 	m := placedMember(r, q, h)
 	m.Points, m.Last = r.listing.Points, r.line() == floodLine || r.line() == handledLine
-	rivals, isDisputed := x.dispute(r)
-	m.Open, m.Unread = r.State() == call.Open, isDisputed || x.isUnread(r)
+	m.Open, m.Unread = r.State() == call.Open, x.needsCommander(r)
 	if !r.allClear() {
 		m.Plight = r.Plight
 	}
 	made := x.decisionsOn(r)
+	m.Return = returnOf(r, made)
 	if m.Owner, _ = chargeOf(made); m.Unread {
 		m.News = q.newsOf(r, made).summary()
 	}
-	if m.Owner != "" {
-		m.Rivals = rivals
+	if m.Owner != "" && m.Unread {
+		m.Rivals, _ = x.dispute(r)
 	}
 	if i := x.standingReport(r, made); i >= 0 {
 		m.Report, m.Reported = made[i].Report, r.Decisions[i].Order

@@ -79,7 +79,7 @@ func (n *named) read(r *wire.Reader) {
 
 // takeNames follows the head's change for an entry.
 func (s *sorter) takeNames(e *call.Entry) {
-	if e.Format < call.Format {
+	if e.Format < format8 {
 		s.head.NamesFrom = e.At.Add(mixedFor)
 	}
 	if e.Restored.After(s.head.NamesFrom) {

@@ -30,6 +30,8 @@ type storedDecision struct {
 	Undoes   uint64 `json:"undoes,omitempty"`
 	Restored uint64 `json:"restored,omitempty"`
 	Lapsed   bool   `json:"lapsed,omitempty"`
+	// Unlooked means that its maker need not have read the row.
+	Unlooked bool `json:"unlooked,omitempty"`
 	key      uint64
 }
 
@@ -88,8 +90,8 @@ func (x index) lastArrival(r *row) (last uint64) {
 // dispute reports whether a row has decisions from both sides of a cut that someone must look at. Its rivals are the teams that those have sent.
 func (x index) dispute(r *row) (rivals []string, isDisputed bool) {
 	differ := func(a, b *string) bool { return a != nil && b != nil && *a != *b }
-	isCrews := func(key uint64) bool { return x.storedDecision(key).Report != "" }
-	isDisputed = scene.Disputed(x.marksOn(r), isCrews, func(one, other uint64) bool {
+	isAReading := func(key uint64) bool { return x.storedDecision(key).isAReading() }
+	isDisputed = scene.Disputed(x.marksOn(r), isAReading, func(one, other uint64) bool {
 		a, b := x.storedDecision(one), x.storedDecision(other)
 		if differ(a.Owner, b.Owner) && *a.Owner != "" && *b.Owner != "" {
 			rivals = append(rivals, *a.Owner, *b.Owner)

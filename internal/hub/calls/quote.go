@@ -23,7 +23,7 @@ func (q *quoter) newsOf(r *row, made []storedDecision) (news *News) {
 	commanders, gravest := commandersOf(made), plight.Plight{}
 	for it := range q.items(r, true) {
 		m := q.quote(it.Key)
-		if isNamedBy(m, commanders) {
+		if commanders.wereShown(m) {
 			continue
 		}
 		var said plight.Plight

@@ -88,7 +88,7 @@ type Row struct {
 	Moved   int `json:"moved,omitempty"`
 	// VersionOf, at a node that works by itself, names the journal that Version counts in. The hubs' is 0.
 	VersionOf uint64 `json:"version_of,omitempty"`
-	// History holds some of the rest, newest first.
+	// History holds some of the rest, newest first. If it has any, it goes back to the oldest of a household's last 50 messages that no commander has seen.
 	History []Past `json:"history"`
 
 	listed string
@@ -216,7 +216,10 @@ func (q *quoter) quote(key uint64) *scene.Message {
 // present returns a row as the API gives it.
 func (x index) present(r *row, through, limit int) Row {
 	q := &quoter{index: x, read: map[uint64]*message{}}
-	heading := r.Shown(q.quote)
+	heading, made := r.Shown(q.quote), x.decisionsOn(r)
+	if cutsShort := 0 < limit && limit < r.length() && through >= r.Version; cutsShort { // A decision on this version will count them all as shown.
+		limit = max(limit, q.unshownDepth(r, made))
+	}
 	shown := Row{
 		ID: r.ID, State: r.State(), Message: *messageOf(&heading), BeganAt: r.listing.Producer, Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
@@ -226,7 +229,6 @@ func (x index) present(r *row, through, limit int) Row {
 	if r.Calls == 0 {
 		shown.PleaChance = r.PleaChance
 	}
-	made := x.decisionsOn(r)
 	for i, d := range made {
 		shown.Decisions = append(shown.Decisions, d.shown(r.Decisions[i].State))
 	}

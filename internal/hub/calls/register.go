@@ -34,7 +34,7 @@ const (
 	// IndexDir holds the index, in a hub's folder.
 	IndexDir = indexName
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 12
+	format = 13
 )
 
 // ErrBehind means that the index is still being derived.

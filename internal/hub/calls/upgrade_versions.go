@@ -9,7 +9,9 @@ import (
 	"crest/internal/model/scene"
 )
 
-// The index sorts every message by today's rules. This file keeps those from undoing what was decided under the rules of formats 6 and 7.
+// The index sorts every message by today's rules. This file keeps those from undoing what was decided under the rules of formats 6 to 8.
+
+const format8 = 8
 
 // longestCommit is far more than the time from a decision's check to its entry.
 const longestCommit = 30 * time.Second
@@ -20,7 +22,7 @@ func (s *sorter) readersOf(e *call.Entry) (add func(*scene.Message), decide func
 	if s.head.Upgraded = s.head.Upgraded || e.Format < format6; s.head.Upgraded {
 		addConverted = u.add
 	}
-	if at := key(upgradeTable, oldTimes, milliOf(e.At)); e.Format < call.Format && len(e.Deliveries) > 0 && s.get(at) == nil {
+	if at := key(upgradeTable, oldTimes, milliOf(e.At)); e.Format < format8 && len(e.Deliveries) > 0 && s.get(at) == nil {
 		u.setNumber(oldTimes, milliOf(e.At), s.head.Arrivals)
 	}
 	return func(m *scene.Message) {
@@ -30,7 +32,18 @@ func (s *sorter) readersOf(e *call.Entry) (add func(*scene.Message), decide func
 			m.Name = old.Name // Format 6 made a row of the name that it guessed in a foreign text, and that may have decisions.
 		}
 		addConverted(m)
-	}, u.decide
+	}, func(e *call.Entry) { u.decide(withOldLeniency(e)) }
+}
+
+// withOldLeniency returns an entry whose decision is checked as its own format did.
+func withOldLeniency(e *call.Entry) *call.Entry {
+	if e.Format > format8 {
+		return e
+	}
+	old := *e
+	old.Decision = new(*e.Decision)
+	old.Decision.OpensUnseen = true
+	return &old
 }
 
 // pinHousehold keeps a message of format 6 or before in the row that it had. Those formats showed no message in the rows of its kin,
@@ -64,10 +77,10 @@ func rowOfLast(messages []*scene.Message) uint64 {
 	return 0
 }
 
-// decideByEffect takes a decision of format 6 or later. Today's rules may give its row other versions than its maker saw,
-// so an old one is refused only if something did overtake it on its way to the journal.
+// decideByEffect takes a decision of format 6 or later. Before format 8, today's rules may give its row other versions than its maker saw,
+// so such a one is refused only if something did overtake it on its way to the journal.
 func (u upgrade) decideByEffect(e *call.Entry) {
-	if d := e.Decision; u.format == call.Format || e.Again || d.Notice != nil {
+	if d := e.Decision; u.format >= format8 || e.Again || d.Notice != nil {
 		u.sorter.decide(e)
 	} else {
 		fails := u.checkState(d) != nil || u.format > format6 && !u.admits(d)

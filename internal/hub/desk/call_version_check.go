@@ -4,10 +4,10 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"crest/internal/hub/api"
@@ -18,7 +18,7 @@ import (
 
 // A hub that works by itself gives a row the versions that the others give it too, with other words in it. So while any hub may have
 // something that the ledger lacks, a version without "seen_of" counts only from a token and a machine that have read
-// the row, or a list, at this hub since the row's last news.
+// that very row at this hub since its last news.
 
 var isHome = peers.Method[struct{}, bool]("/home")
 
@@ -27,8 +27,11 @@ func (m *Minority) isHome(struct{}) (bool, error) {
 	return desk == nil && len(m.Outbox.Waiting()) == 0, nil
 }
 
-// allAreHome is false if another hub may have shown calls or decisions that the ledger lacks.
+// allAreHome is false if any hub, this one too, may have shown calls or decisions that the ledger lacks.
 func (m *Minority) allAreHome(ctx context.Context) bool {
+	if home, _ := m.isHome(struct{}{}); !home {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for _, other := range m.Members.Roster().Hubs {
@@ -42,64 +45,33 @@ func (m *Minority) allAreHome(ctx context.Context) bool {
 	return true
 }
 
+// look stands for a token on one machine, and a row that it was shown.
+type look struct{ reader, row uint64 }
+
+// reader is a calls.Reader for one request.
+type reader struct {
+	name uint64
+	// looks has the newest version that each has shown. One that is forgotten costs a 409 at most.
+	looks        *lru.Cache[look, int]
+	shared       uint64
+	isOneHistory func() bool
+}
+
+func (r *reader) Sees(id string, version int) {
+	r.looks.Add(look{r.name, xxhash.Sum64String(id)}, version)
+}
+
+func (r *reader) MayLack(id string, version int, at uint64) bool {
+	seen, _ := r.looks.Get(look{r.name, xxhash.Sum64String(id)})
+	return at > r.shared && seen < version && !r.isOneHistory()
+}
+
 // checkingVersions doubts no news up to the Counts.Version that every hub shares.
-func checkingVersions(next http.Handler, register *calls.Register, shared uint64, allAreHome func(context.Context) bool) http.Handler {
-	// A look's row is "" for a list. One that is forgotten costs a 409 at most.
-	type look struct{ token, host, row string }
-	looks, _ := lru.New[look, uint64](1 << 16) // That size is valid.
+func checkingVersions(next http.Handler, shared uint64, allAreHome func(context.Context) bool) http.Handler {
+	looks, _ := lru.New[look, int](1 << 17) // That size is valid.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		const longest = 500
-		rest, ofCalls := strings.CutPrefix(r.URL.Path, "/v1/calls")
-		_, row, _ := strings.Cut(rest, "/")
-		if strings.HasPrefix(r.URL.Path, "/v1/scenes") { // A scene is a list of rows.
-			ofCalls, row = true, ""
-		}
-		token, doubted := api.TokenOf(r), false
-		if !ofCalls || len(token)+len(row) > longest {
-			next.ServeHTTP(w, r)
-			return
-		}
 		host, _, _ := net.SplitHostPort(r.RemoteAddr) // The server has set it.
-		isOneHistory := sync.OnceValue(func() bool { return allAreHome(r.Context()) })
-		// A long reply can be answered before its handler returns, so the look is noted with the first bytes.
-		reply := &showing{ResponseWriter: w, shows: func() {
-			if counts, _ := register.Counts(); !doubted {
-				looks.Add(look{token, host, row}, counts.Version)
-			}
-		}}
-		defer reply.show()
-		next.ServeHTTP(reply, r.WithContext(calls.Doubting(r.Context(), func(id string, news uint64) bool {
-			ofList, _ := looks.Get(look{token, host, ""})
-			ofRow, _ := looks.Get(look{token, host, id})
-			isUnseen := max(ofList, ofRow, shared) < news && !isOneHistory()
-			doubted = doubted || isUnseen
-			return isUnseen
-		})))
+		asker := &reader{xxhash.Sum64String(host + " " + api.TokenOf(r)), looks, shared, sync.OnceValue(func() bool { return allAreHome(r.Context()) })}
+		next.ServeHTTP(w, r.WithContext(calls.WithReader(r.Context(), asker)))
 	})
 }
-
-// showing calls shows before each part of a reply that is no refusal.
-type showing struct {
-	http.ResponseWriter
-	shows   func()
-	refuses bool
-}
-
-func (s *showing) show() {
-	if !s.refuses {
-		s.shows()
-	}
-}
-
-func (s *showing) WriteHeader(status int) {
-	s.refuses = status >= http.StatusBadRequest
-	s.show()
-	s.ResponseWriter.WriteHeader(status)
-}
-
-func (s *showing) Write(data []byte) (int, error) {
-	s.show()
-	return s.ResponseWriter.Write(data)
-}
-
-func (s *showing) Unwrap() http.ResponseWriter { return s.ResponseWriter }

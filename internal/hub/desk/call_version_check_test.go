@@ -12,6 +12,7 @@ import (
 	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/api"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 	"crest/internal/model/rules"
@@ -58,8 +59,10 @@ func TestAColleaguesListLetsNoVersionOfACutOffHubCloseAnUnseenMessage(t *testing
 			if r.Method == http.MethodPost {
 				_, err := register.Rule(r.Context(), call.Decision{ID: anasCall, By: "ops", State: call.Closed, Seen: seen, SeenOf: seenOf}, time.Now())
 				t.Logf("after a list for %q, the closing gets: %v", colleaguesToken, err)
+			} else {
+				calls.NoteShown(r.Context(), []calls.Row{must(register.Row(anasCall, 0, 0))})
 			}
-		}), register, 0, func(context.Context) bool { return false })
+		}), 0, func(context.Context) bool { return false })
 		ask := func(token, host, method, path string) {
 			r := httptest.NewRequestWithContext(t.Context(), method, path, nil)
 			r.RemoteAddr = host + ":4000"

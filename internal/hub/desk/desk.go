@@ -126,7 +126,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	d.handler, d.ctx, d.openedAt = api.New(o), ctx, time.Now()
 	if d.Trunk != nil { // The other hubs take the same tokens.
 		shared, _ := d.Calls.Counts()
-		d.handler = checkingVersions(d.handler, d.Calls, shared.Version, func(context.Context) bool { return false })
+		d.handler = checkingVersions(d.handler, shared.Version, func(context.Context) bool { return false })
 	}
 	group.Go(func() error {
 		return links.Accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {

@@ -47,7 +47,7 @@ type Minority struct {
 func (m *Minority) WithFront(options api.Options, committed http.Handler) http.Handler {
 	if m.Members.Network != nil {
 		isHome.Serve(m.Members.Network, m.isHome)
-		committed = checkingVersions(committed, m.Calls, 0, m.allAreHome)
+		committed = checkingVersions(committed, 0, m.allAreHome)
 	}
 	committed = m.onceHome(committed)
 	m.front.Opens = func(r *http.Request) bool {
@@ -73,7 +73,7 @@ func (m *Minority) WithFront(options api.Options, committed http.Handler) http.H
 // a version that was read under /v1/local could equal that of a row with other words in it.
 func (m *Minority) onceHome(committed http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		decidesOnCalls := r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/v1/calls")
+		decidesOnCalls := r.Method == http.MethodPost && (strings.HasPrefix(r.URL.Path, "/v1/calls") || strings.HasPrefix(r.URL.Path, "/v1/scenes"))
 		for began := time.Now(); decidesOnCalls && m.Members.Node != nil && len(m.Outbox.Waiting()) > 0; {
 			if time.Since(began) > membership.OutOfTouchAfter || !sleep.For(r.Context(), touchCheck) {
 				w.Header().Set("Retry-After", "1")

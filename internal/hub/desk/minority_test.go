@@ -26,10 +26,14 @@ func TestAHubPassesOnItsOwnCallsBeforeItTakesADecision(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, want := range []int{http.StatusServiceUnavailable, http.StatusNotFound} {
-		w := httptest.NewRecorder()
-		h.onceHome(http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequestWithContext(ended, http.MethodPost, "/v1/calls/C-p1-1", nil))
-		if err := h.Outbox.Hear(homeward.Question{Taken: []uint64{7}}); err != nil || w.Code != want {
-			t.Errorf("got %d and %v, want %d", w.Code, err, want)
+		for _, path := range []string{"/v1/calls/C-p1-1", "/v1/calls", "/v1/scenes/S-p1-1"} {
+			w := httptest.NewRecorder()
+			if h.onceHome(http.NotFoundHandler()).ServeHTTP(w, httptest.NewRequestWithContext(ended, http.MethodPost, path, nil)); w.Code != want {
+				t.Errorf("%s gets %d, want %d", path, w.Code, want)
+			}
+		}
+		if err := h.Outbox.Hear(homeward.Question{Taken: []uint64{7}}); err != nil {
+			t.Error(err)
 		}
 	}
 }

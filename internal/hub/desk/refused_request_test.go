@@ -23,7 +23,7 @@ func TestARefusedRequestCountsAsNoLook(t *testing.T) {
 		} else if register.Decide(r.Context(), call.Decision{ID: anasCall, By: "ops", State: call.Closed, Seen: ofACutOffHub}, time.Now()) != nil {
 			w.WriteHeader(http.StatusConflict)
 		}
-	}), register, 0, func(context.Context) bool { return false })
+	}), 0, func(context.Context) bool { return false })
 	ask := func(method, path string) int {
 		reply := httptest.NewRecorder()
 		handler.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), method, path, nil))

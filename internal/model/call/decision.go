@@ -46,8 +46,13 @@ type Decision struct {
 	Attempt string `json:"-"`
 	// SeenOf, unless nil, names the journal that Seen counts in.
 	SeenOf *uint64 `json:"-"`
+	// OpensUnseen is set as an entry of format 8 or before is read. Those formats let a reopening pass over later messages.
+	OpensUnseen bool `json:"-"`
 	Effect
 }
+
+// MindsNews reports whether a message that its maker has not seen stops it.
+func (d *Decision) MindsNews() bool { return d.State != Open || !d.OpensUnseen }
 
 // Sight is a row, and the version of it that a commander saw.
 type Sight struct {

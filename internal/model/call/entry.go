@@ -26,7 +26,7 @@ func (s *State) UnmarshalText(text []byte) error {
 
 // Format is that of new entries. It must rise with any rule that changes rows or versions: a decision names the version that its maker
 // saw, and one of an earlier format is not held to that, since it could otherwise be refused when the journal is read again.
-const Format = 8
+const Format = 9
 
 // Entry is one addition to the ledger's journal of calls.
 type Entry struct {

@@ -115,7 +115,7 @@
 //
 // mark.go derives a message's state from the decisions on it.
 //
-// A decision gets 409 if the row has changed since the version that it names as `seen`, in any of these ways:
+// A decision of any kind gets 409 if the row has changed since the version that it names as `seen`, in any of these ways:
 //
 //   - The caller has written, in this row, or without a place in another row.
 //   - A colleague has closed or reopened the row, or given it an owner, a ticket, an answer or a note. Notes alone do not stop a
@@ -153,8 +153,8 @@
 // one with 3 children make "3 people or more", since both may speak of the same people. Waits are counted in steps of 10 s. The
 // ID `S-p1-4` is that of its oldest call, `C-p1-4`, so it changes when that call is closed.
 //
-// A scene with an owner has `news` until a commander decides on each of its `unread` calls, if only by a note. A call is unread
-// if:
+// A scene with an owner has `news` until a commander decides on each of its `unread` calls, if only by a note. An undo does not
+// count, nor does a note or a ticket without `seen`. A call is unread if:
 //
 //   - It is new, or its caller has written, since a commander last decided on it.
 //   - Its decisions conflict.

@@ -186,8 +186,8 @@ func (m *Message) objections(as call.Role, before uint64) (marks []Mark) {
 
 // Disputed reports whether someone must look at a row's decisions, because no commander has decided since they were at odds across a cut, or
 // lapsed in a restore. It takes one mark of each, on any of the row's messages. Two are at odds if they leave different states, or if clash says so of their keys.
-// clash is asked about every such pair that no commander has seen. isCrews tells a crew's report, which settles nothing.
-func Disputed(marks []Mark, isCrews func(key uint64) bool, clash func(a, b uint64) bool) (disputed bool) {
+// clash is asked about every such pair that no commander has seen. Only a decision that isAReading settles one.
+func Disputed(marks []Mark, isAReading func(key uint64) bool, clash func(a, b uint64) bool) (disputed bool) {
 	var row Message
 	for _, mark := range marks {
 		mark.As = call.Filed
@@ -195,7 +195,9 @@ func Disputed(marks []Mark, isCrews func(key uint64) bool, clash func(a, b uint6
 	}
 	h := row.hearingOf(call.Filed, math.MaxUint64)
 	wereSeen := func(i, j int) bool {
-		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.Knows(h[i].Mark) && later.Knows(h[j].Mark) && !isCrews(later.Key) })
+		return slices.ContainsFunc(h[j+1:], func(later heard) bool {
+			return later.Knows(h[i].Mark) && later.Knows(h[j].Mark) && isAReading(later.Key)
+		})
 	}
 	for i, a := range h {
 		// A crew may report on a closed call that its caller has reopened, with no cut at all.

@@ -97,7 +97,7 @@
                 answer: &callAnswer {type: string, description: "Up to 300 characters for the row's one sender, who reads them on the receipt. It cannot be taken back. Never for a viewer."}
                 by: *by
                 note: *string
-                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or a colleague has closed, reopened, assigned, answered or annotated the row."}
+                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or a colleague has closed, reopened, assigned, answered or annotated the row. That holds for a reopening too. A `note` or a `ticket` without it leaves unread messages unread."}
                 seen_of: *seenOf
                 sender: {type: boolean, description: Do the same to every row that only this device has called about.}
                 seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Rows with later news are left. With only `seen`, so are those with later news than this one."}

@@ -83,7 +83,7 @@
         version_of: {type: integer, description: "At a node that works by itself, the history that `version` counts in."}
         history:
           type: array
-          description: Its newest messages and decisions, newest first.
+          description: Its newest messages and decisions, newest first. It reaches back to the oldest of a household's last 50 messages that no commander has seen.
           items:
             type: object
             properties:
