@@ -13,7 +13,7 @@ import (
 
 // Version rises with each release in which the same reports and rules may give
 // another step, whether by reading, matching or learning.
-const Version = 7
+const Version = 8
 
 // State is what one step hands to the next. A step never changes the State
 // that it is given, and a State survives a round trip through JSON.

@@ -93,7 +93,7 @@ func (r *reading) listedScene(where Where) (hit, bool) {
 		return hit{}, false
 	}
 	h := r.hits[i]
-	if !r.isSureHit(h) {
+	if !r.isSureHit(h) || !r.isGivenAsPlace(h) {
 		return h, false
 	}
 	clause := r.clauseStart(h.from)

@@ -9,16 +9,18 @@ import (
 var indoorTopics = []string{"room", "perch", "furniture", "person", "child", "frail"}
 
 // commonplace reports whether a run only says in what part or sort of building something is:
-// "Attic", "Apt 3", "Mom's house", "Apartment building". Strangers share such words.
+// "Attic", "Apt 3", "Mom's house", "My House", "Apartment building". Strangers share such words.
 func (r *reading) commonplace(c candidate) bool {
-	indoor, home := false, false
+	indoor, home, isOwn := false, false, slices.Contains(possessives, r.before(c.from).own.text)
 	for i := c.from; i < c.to; i++ {
 		t := &r.tokens[i]
 		switch _, topic := t.own.group(); {
 		case slices.Contains(indoorTopics, topic), t.own.isUnit:
 			indoor = true
 		case topic == "home":
-			home = !t.proper && t.shape != caseless
+			home = isOwn || !t.proper && t.shape != caseless
+		case i == c.from && slices.Contains(possessives, t.own.text):
+			isOwn = true
 		case isDigit(t.keyWord().key[0]), t.class == link, i > c.from && len(t.raw) == 1:
 		case i == c.from && (t.initial || t.shape == lower) && (t.class == facility || t.class == plain) && c.to == i+2 && r.tokens[i+1].own.text == "building":
 			return r.tokens[i+1].shape == lower

@@ -147,6 +147,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.LivesAtStake(&f) {
 		f.People = r.withSex(r.peopleAtStake(&f, inText), inText)
 		f.Plight = r.readPlight(&f, inText)
+		r.dropDoubtfulTowns(&f, where, rep.Relayed)
 	}
 	if f.Stance == Happening {
 		f.Terms = r.termsOfReport(f.Kinds)

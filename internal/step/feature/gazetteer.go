@@ -158,7 +158,7 @@ func (g *gazetteer) nearest(names []listedName, written []token, from *geo.Point
 // findPlaces fills r.hits with the gazetteer's names in the report, longest
 // first from the left, and then sorts them with the most specific first.
 func (r *reading) findPlaces(pin spot, site *geo.Point) {
-	r.hits, r.foreign = r.hits[:0], isForeign(r.tokens[:r.inBox])
+	r.hits, r.addresses, r.foreign = r.hits[:0], r.addresses[:0], isForeign(r.tokens[:r.inBox])
 	from, pinned := site, pin.usable() && !r.atSite(pin, site)
 	if pinned && (site == nil || pin.precisionM <= townM) {
 		from = &pin.at
@@ -168,6 +168,10 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 	for i := 0; i < len(r.tokens); i++ {
 		h, names, misspelt := r.longestName(i)
 		if h.words == 0 {
+			continue
+		}
+		if r.isPersonsName(h) {
+			i = h.to - 1
 			continue
 		}
 		h.place, h.ambiguous = r.gazetteer.nearest(names, r.tokens[h.from:h.to], from)

@@ -24,7 +24,7 @@ func (r *reading) inPersonsName(i int, first bool) bool {
 	switch {
 	case t.listed, t.tag:
 		return false
-	case first && t.shape == title && slices.Contains(introductions, t.own.text):
+	case first && t.shape == title && (t.own.isTitle || slices.Contains(introductions, t.own.text)):
 		return true
 	case first && t.shape == title: // "Bill", "Dawn"
 		symbol, topic := t.own.group()

@@ -9,8 +9,8 @@ import (
 
 //nolint:misspell // Spanish
 var (
-	// introductions come before a person's name, alone or with "is": "Mrs Lopez", "my name is Ana".
-	introductions = strings.Fields("mr mrs ms miss sr sra srta dona name named nombre llamo llama soy")
+	// introductions come before a person's name, alone or with "is": "a boy named Luis", "my name is Ana".
+	introductions = strings.Fields("name named nombre llamo llama soy")
 	// referrals come before somebody who is to be reached: "ask for Ana".
 	referrals = strings.Fields("call contact text phone ask llame llamen llamar contacto contactar contacten pregunte pregunten preguntar")
 	// surnames are the sorts of place that are also common last names.
@@ -45,7 +45,10 @@ func (r *reading) namesPerson(c candidate) bool {
 	case before.class == link, before.own.cue == cuePlace, r.tellsOfMissing():
 		return false
 	}
-	return r.isIntroduced(c) || r.isVictim(c)
+	if r.followsTitle(c.from) && owns(r.tokens[c.to-1]) {
+		return !r.afterNear(candidate{from: c.from - 1}) // "at Mrs. Ruiz's"
+	}
+	return r.isCalledSo(c) || r.isIntroduced(c) || r.isVictim(c)
 }
 
 // isReferredTo is true of "call Ana Ruiz" and "ask for Ana", but not of "a call from Korvel".

@@ -143,6 +143,7 @@ func (r *reading) spell(c candidate) []byte {
 
 func (r *reading) findCandidates() {
 	r.candidates = r.candidates[:0]
+	r.dropTitles()
 	for i := 0; i < len(r.tokens); {
 		t := &r.tokens[i]
 		if t.class == stop || t.class == telling || t.class == link || t.class == number && !t.tag || len(t.raw) > maxPhraseBytes {

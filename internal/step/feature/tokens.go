@@ -236,7 +236,10 @@ func (r *reading) add(raw string, w *word, g gap, tag bool) {
 	t := token{raw: raw, own: w, as: w, class: w.class, gap: g, shape: caseOf(raw), tag: tag, initial: g >= comma}
 	if n := len(r.tokens); n > 0 && g == period {
 		last := &r.tokens[n-1]
-		if short := last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated(); short && !r.endsSentence(&t) {
+		switch short := last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated(); {
+		case r.endsInTitle():
+			t.gap, t.initial = space, false
+		case short && !r.endsSentence(&t):
 			t.gap = space
 		}
 	}

@@ -85,8 +85,8 @@ type word struct {
 	joinsAddress bool
 	extentM      int32
 	// These say which of the lists for addresses and relatives have it.
-	isUnit, isRelative, leadsStreet, opensStreet bool
-	otherSort                                    string
+	isUnit, isRelative, isTitle, leadsStreet, opensStreet bool
+	otherSort                                             string
 	// asModifier is the other reading of a facility such as "st".
 	asModifier *word
 
@@ -136,6 +136,7 @@ func newWord(text string, c class) *word {
 	w := &word{text: text, class: c, joinsAddress: text != "" && isDigit(text[0]) || slices.Contains(cornerWords, text)}
 	w.setKey(keyOf(text))
 	w.symbol, w.topic = trained.Group(text)
+	w.isTitle = slices.Contains(titles, text)
 	w.isUnit, w.isRelative, w.otherSort = slices.Contains(unitWords, text), slices.Contains(relatives, trained.Respell(text)), otherSorts[text]
 	w.leadsStreet = slices.Contains(leadingSorts, text)
 	w.opensStreet = w.leadsStreet || slices.Contains(eitherSorts, text)
