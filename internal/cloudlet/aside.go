@@ -120,7 +120,7 @@ func (s *Site) HasSentOwnCalls(through uint64) bool {
 
 // OlderCalls returns how to read the calls that the link to its own desk leaves out, and up to which seq.
 func (s *Site) OlderCalls(uplink config.Uplink) (_ alarm.Options, through uint64) {
-	return alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: uplink, Rules: s.health.rules.Load, Scheme: func() *tally.Scheme { return nil }}, longAtTheHubs(s.Log)
+	return alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: uplink, Rules: s.health.rulesForSenders, Scheme: func() *tally.Scheme { return nil }}, longAtTheHubs(s.Log)
 }
 
 // longAtTheHubs returns the last report that came a day before the last one that the hubs have counted. A link aside begins with the calls after it,
@@ -137,7 +137,7 @@ func longAtTheHubs(log *store.Store) uint64 {
 
 // sendHeldCallsAside serves calls alone, since reports that are held for the mirror cannot be ranked.
 func (s *Site) sendHeldCallsAside(ctx context.Context, dialer *link.Dialer, o link.CloudletOptions) {
-	calls := alarm.NewHeld(ctx, alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: o.Uplink, Rules: s.health.rules.Load, Scheme: func() *tally.Scheme { return nil }})
+	calls := alarm.NewHeld(ctx, alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: o.Uplink, Rules: s.health.rulesForSenders, Scheme: func() *tally.Scheme { return nil }})
 	if calls == nil {
 		return
 	}

@@ -16,7 +16,7 @@ import (
 // It says no hello, so the hub asks for no ranking and never hears of a log that is about to be replaced.
 // While none of those may be a word for the commanders, it stays only for the log's own calls: this may be a copy, whose original needs the link.
 func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error {
-	calls := alarm.NewHeld(ctx, alarm.Options{Producer: cfg.ID, Log: h.log, Uplink: cfg.Uplink, Rules: h.rules.Load, Scheme: func() *tally.Scheme { return nil }})
+	calls := alarm.NewHeld(ctx, alarm.Options{Producer: cfg.ID, Log: h.log, Uplink: cfg.Uplink, Rules: h.rulesForSenders, Scheme: func() *tally.Scheme { return nil }})
 	if calls == nil {
 		return nil
 	}

@@ -50,7 +50,7 @@ func (h *health) marked(r *rules.Rules) *rules.Rules {
 	return &marked
 }
 
-// rulesForSenders are those of the form and of text messages.
+// rulesForSenders are those of the form, of text messages and of calls.
 func (h *health) rulesForSenders() *rules.Rules { return h.marked(h.rules.Load()) }
 
 // followOperations answers a hub's order. If that begins an operation, the answer comes from the next run, on its own link.

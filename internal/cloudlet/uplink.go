@@ -81,7 +81,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
 	u.photos = photoserver.New(carrier.WithPreviews{Store: log}, &u.recent)
 	u.strays = strays.New(log)
-	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
+	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rulesForSenders, Scheme: u.recent.newestScheme})
 	calls.DayLow, calls.Room = health.dialer.DayLow, health.dialer.CallRoom
 	health.alarm.Store(calls)
 	return u

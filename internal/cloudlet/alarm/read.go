@@ -62,6 +62,9 @@ func (r reader) read(saved store.Saved) *reading {
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()
 	}
+	if r.Rules.Settings.Drill && saved.Report.SaysNoDrill() {
+		vote.Danger, vote.Plight.Signs = true, vote.Plight.Signs|plight.NoDrill
+	}
 	vote.Danger = vote.Danger && !saved.Report.Withdraws
 	return &reading{saved, vote.Features, !heard && saved.Report.Reporter != report.Crowd} // that name is many strangers'
 

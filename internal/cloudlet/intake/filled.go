@@ -38,12 +38,15 @@ type filled struct {
 	code string
 	// takesBack are the IDs of the page.BrokenOff that were ticked.
 	takesBack []string
+	// isReal is the tick of a drill's form.
+	isReal bool
 }
 
 // readForm fills f with as much as arrives, so that a failure can give the text
 // back. Trouble after the text, as among the photos, is no failure.
 func (h *handler) readForm(ctx context.Context, r *http.Request, in *body, f *filled) error {
 	defer func() { f.ID, f.Reporter = cmp.Or(madeUp(f.ID), newName()), cmp.Or(madeUp(f.Reporter), newName()) }()
+	defer f.sayIfReal()
 	// What is past a limit is read and thrown away: a browser shows no answer until it has sent everything.
 	in.limit(math.MaxInt64, "")
 	boundary, isMultipart := boundaryOf(r)
@@ -172,6 +175,8 @@ func (f *filled) set(name, value string) {
 		f.Danger = value != ""
 	case "nodanger":
 		f.NoDanger = value != ""
+	case "real":
+		f.isReal = value != ""
 	case "other":
 		f.Other = value != ""
 	case "drop":
@@ -182,6 +187,13 @@ func (f *filled) set(name, value string) {
 		if id, ticked := strings.CutPrefix(name, page.TakeBack); ticked && len(f.takesBack) < maxVersions {
 			f.takesBack = append(f.takesBack, madeUp(id))
 		}
+	}
+}
+
+// sayIfReal puts that tick into words, which go wherever the report does.
+func (f *filled) sayIfReal() {
+	if f.Danger = f.Danger || f.isReal; f.isReal && !f.SaysNoDrill() {
+		f.Text = strings.TrimSpace(f.Text + "\n" + report.NoDrill)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -54,6 +55,9 @@ type Fields struct {
 	// People counts those who need help, and Water is its depth in centimetres.
 	People, Water int32
 }
+
+// SaysNoDrill is as for a report.
+func (f Fields) SaysNoDrill() bool { return (&report.Report{Text: f.Text}).SaysNoDrill() }
 
 // Choices is what a form can offer at this cloudlet.
 type Choices struct {

@@ -107,7 +107,7 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 		if answer.At.Before(newestDone[phone]) || failedFor >= lateAfter {
 			answer.Text = overtakenNote + answer.Text
 		}
-		if t.rules().Settings.Drill {
+		if t.takesForAnActor(phone) {
 			answer.Text = drillNote + answer.Text
 		}
 		if err := t.send(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {

@@ -7,6 +7,7 @@
 // # Replies
 //
 // A receipt is in English and Spanish. In a drill, every text begins with "EXERCISE", or that word in its language.
+// It tells a real victim to reply "REAL", which makes a real call of their last text (drill.go). Their later replies have no such word.
 //
 // The question is in English, Spanish, French, Haitian Creole or Vietnamese, as the message is. For any other it is in English
 // and Spanish, and asks for 1 or 2. Any text that begins with a yes in one of those languages counts as one, for a day. One that

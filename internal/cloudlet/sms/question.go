@@ -31,6 +31,8 @@ func (d *Desk) replyTo(saved *report.Report) (_ sortOfReply, language string) {
 	switch {
 	case saved.NoDanger:
 		return noReply, ""
+	case d.saysNoDrill(saved):
+		return realReceipt, ""
 	case saved.Danger:
 		asked, _, _ := strings.Cut(saved.Text, "\n")
 		return calledReceipt, d.reader().LanguageOf(asked)
@@ -52,6 +54,9 @@ func (d *Desk) isDoubtful(text store.Saved) bool {
 
 // asAnswer returns a yes or a no as the correction that it makes, and any other message as it is.
 func (d *Desk) asAnswer(told report.Report) (report.Report, error) {
+	if d.saysNoDrill(&told) {
+		return d.asRealCall(told)
+	}
 	yes := saysYes(told.Text)
 	if !yes && !saysNo(told.Text) {
 		return told, nil
@@ -88,10 +93,14 @@ func (d *Desk) asAnswer(told report.Report) (report.Report, error) {
 		told.NoDanger, told.Text, told.Remarks = true, asked.Text, noRemark+told.Text
 		return told, nil
 	}
-	// The sender's other texts may be about other places, so the hubs relate them to the call.
+	return restating(told, asked), nil
+}
+
+// restating returns an answer that replaces an earlier text, and has its words. The sender's other texts may be about other places, so the hubs relate them to the call.
+func restating(told report.Report, earlier *report.Report) report.Report {
 	room := max(report.MaxTextBytes-len(told.Text)-1, 0)
-	told.Text = strings.ToValidUTF8(asked.Text[:min(len(asked.Text), room)], "") + "\n" + told.Text
-	return told, nil
+	told.CorrectsID, told.Text = earlier.ID, strings.ToValidUTF8(earlier.Text[:min(len(earlier.Text), room)], "")+"\n"+told.Text
+	return told
 }
 
 // namesAnotherPlace reports whether a text names a place, and its answer one that the text does not.

@@ -132,7 +132,7 @@ func (d *Desk) take(ctx context.Context, m message) (reply string, _ error) {
 	if sort == noReply || !phoneNumber.MatchString(m.from) || !d.pacer.allows(m, sort, time.Now()) {
 		return "", nil
 	}
-	return textOf(sort, language, d.rules().Settings.Drill), nil
+	return textOf(sort, language, sort == realReceipt || d.takesForAnActor(m.from)), nil
 }
 
 func (m message) isEmpty() bool { return strings.TrimSpace(m.text) == "" }

@@ -119,3 +119,20 @@ func TestInADrillEveryTextSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestInADrillATextCanSayThatItIsReal(t *testing.T) {
+	d, log := newDesk(t, config.Kannel)
+	drill := rules.Default()
+	drill.Settings.Drill = true
+	d.rules = func() *rules.Rules { return drill }
+	const ana = "password=" + secret + "&from=%2B15045550156"
+	for _, c := range [][2]string{{"id=1&text=We+are+trapped+at+12+Elm+Street", "reply REAL"}, {"id=2&text=Real", "a REAL call"}, {"id=2&text=Real", "a REAL call"}, {"id=3&text=", "No words"}} {
+		if reply := fromKannel(d, ana+"&"+c[0]).Body.String(); !strings.Contains(reply, c[1]) {
+			t.Errorf("%s gets %q", c[0], reply)
+		}
+	}
+	saved, _ := log.Get(2)
+	if r := saved.Report; log.Head() != 2 || !r.Danger || !r.SaysNoDrill() || r.Corrects != 1 || !strings.Contains(r.Text, "12 Elm Street") {
+		t.Errorf("of %d reports, the second is %+v", log.Head(), r)
+	}
+}

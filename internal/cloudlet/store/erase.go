@@ -41,7 +41,7 @@ func (d division) purges() func(seq uint64, r record) bool {
 			return false
 		}
 		content, _, _ := decodeContent(r.content) // It has passed its checksum.
-		drill, isPlayed := d.Operations.EndedDrillAt(content.Origin.ID.Producer, content.Origin.Latest)
+		drill, isPlayed := d.Operations.EndedDrillOf(operation.OfReport(&content))
 		for i, s := range left {
 			// A drill's report that was copied here later is the drill's.
 			if s.has(seq) && seq <= ends[i] && (!isPlayed || s.Operation <= drill.ID) {

@@ -99,7 +99,7 @@ func (s scope) shows(seq uint64, r record) bool {
 		return s.has(seq)
 	}
 	content, _, _ := decodeContent(r.content) // Whoever reads it meets any error.
-	return !s.known.WasDrill(content.Origin.ID.Producer, content.Origin.Latest)
+	return !s.known.WasPlayed(operation.OfReport(&content))
 }
 
 // joined returns the division of a log that takes its twin's state.
@@ -232,7 +232,8 @@ func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h 
 	}
 	next, callers := share{Operation: id, Floor: max(floor, ended.Floor), Began: began}, map[string]bool{}
 	isReal := func(saved *Saved) bool {
-		return !last.Drill || ended.Missed(saved.Seq) || ended.known.WasRealBefore(last.ID, s.Producer(), saved.Received)
+		return !last.Drill || ended.Missed(saved.Seq) || callers[saved.Report.Reporter] || saved.Report.SaysNoDrill() ||
+			ended.known.WasRealBefore(last.ID, operation.Message{Home: s.Producer(), Received: saved.Received})
 	}
 	from, carried := h.Sent, slices.Clone(h.Carried)
 	for _, stub := range h.Unfetched {

@@ -128,10 +128,12 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 
 func (s *server) presentRows(reader access.Holder, rows []calls.Row, now time.Time, withEvents bool) {
 	rules := s.newestRules()
-	places, muted, isReal := s.gazetteerOf(rules), rules.Muted(), s.Ledger.RealInTheDrill()
+	places, muted := s.gazetteerOf(rules), rules.Muted()
+	if isReal := s.Ledger.RealInTheDrill(); isReal != nil {
+		_ = s.Calls.MarkReal(rows, isReal) // It fails only if the index has been replaced since it gave those rows.
+	}
 	for i := range rows {
 		row := &rows[i]
-		row.Real = isReal != nil && isReal(row.Producer, row.Seq, row.Home(), row.Received)
 		row.Relocate(places)
 		if s.narrowCall(row, reader.Districts); withEvents {
 			row.Event = s.presentEvent(row)
@@ -155,9 +157,11 @@ func (s *server) presentEvent(row *calls.Row) *string {
 		return s.eventOfCall(row)
 	}
 	known, _ := s.Ledger.Catalog()
-	if id, err := catalog.ParseID(*row.Event); err == nil {
-		if id, ok := known.Resolve(id); ok {
+	if named, err := catalog.ParseID(*row.Event); err == nil {
+		if id, ok := known.Resolve(named); ok {
 			return new(id.String())
+		} else if s.Ledger.IsEventOfAnEndedOperation(uint64(named)) {
+			return s.eventOfCall(row)
 		}
 	}
 	return row.Event

@@ -7,8 +7,23 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/wire"
 	"crest/internal/model/call"
+	"crest/internal/model/plight"
+	"crest/internal/model/report"
+	"crest/internal/model/scene"
 )
+
+// A switch of operations takes whole rows along. This file reads them from the ended operation's index, carry_rows.go chooses them,
+// carry_take.go puts them into the next index, and carry_check.go proves that they are the same there.
+
+// Choice says which of the rows that are not closed go along. A zero one takes them all.
+type Choice struct {
+	// IsReal, unless nil, keeps only the rows of senders who have written such a message.
+	IsReal func(producer string, c *call.Call) bool
+	// OnlyDoubtful keeps only the possible pleas.
+	OnlyDoubtful bool
+}
 
 // Unfinished is what the next operation needs of this one's calls.
 type Unfinished struct {
@@ -16,35 +31,55 @@ type Unfinished struct {
 	Entries uint64
 	// Cursors say what each cloudlet has sent.
 	Cursors map[string]call.Cursor
-	// Rows counts the calls that are not closed. Messages and Decisions are theirs, and those of the possible pleas that nobody has closed.
-	Rows      int
-	Messages  []*call.Quote
-	Decisions []call.Decision
+	// Rows counts the calls that are not closed, whether or not they are chosen.
+	Rows int
 	// Stubs are of the possible pleas that are still at each cloudlet, and Wanted has the keys of those that have been asked for.
 	Stubs  map[string]call.Stubs
 	Wanted []uint64
 	// Closed are as in a ledger.Beginning.
 	Closed []uint64
+
+	// loads have the chosen rows' messages, and ids what is known of the other IDs.
+	loads     [][]call.CarriedMessage
+	ids       call.Carried
+	decisions []call.Decision
+	texted    []uint64
+	// faces has what the chosen rows show, by their IDs.
+	faces map[string]face
 }
 
-// Unfinished reads the whole index at one moment. It leaves out the messages, decisions and stubs unless they are wanted.
-func (r *Register) Unfinished(ctx context.Context, wanted bool) (u Unfinished, _ error) {
-	err := r.viewWhole(ctx, func(x index) error {
-		var at head
-		x.getJSON(key(headTable), &at)
-		u = Unfinished{Entries: at.Entries, Cursors: map[string]call.Cursor{}, Rows: at.Counts.Open + at.Counts.Acknowledged + at.Counts.Unread}
-		for stored := range x.scan(key(cursorsTable), nil, false) {
-			producer := string(stored.Key()[1:])
-			u.Cursors[producer] = *x.cursor(producer)
-		}
-		if wanted {
-			u.Stubs, u.Wanted = x.openStubs()
-			u.Messages, u.Decisions = x.ofOpenRows()
-			u.Closed = x.closedUnsent(u)
-		}
-		return nil
-	})
+// Unfinished reads the whole index at one moment.
+func (r *Register) Unfinished(ctx context.Context, choice Choice) (u Unfinished, _ error) {
+	err := r.viewWhole(ctx, func(x index) error { u = x.unfinished(choice); return nil })
 	return u, err
+}
+
+func (x index) unfinished(choice Choice) Unfinished {
+	at := x.storedHead()
+	u := Unfinished{Entries: at.Entries, Cursors: map[string]call.Cursor{}, Rows: at.Counts.Open + at.Counts.Acknowledged + at.Counts.Unread, faces: map[string]face{}}
+	for stored := range x.scan(key(cursorsTable), nil, false) {
+		producer := string(stored.Key()[1:])
+		u.Cursors[producer] = *x.cursor(producer)
+	}
+	u.Stubs, u.Wanted = x.openStubs()
+	c := newCargo(x, choice)
+	for _, load := range c.loads() {
+		carried := make([]call.CarriedMessage, len(load))
+		for i, m := range load {
+			carried[i] = c.carried(m)
+		}
+		u.loads = append(u.loads, carried)
+	}
+	for number := range c.rowsTaken {
+		if r := c.row(number); r.State() != call.Closed {
+			u.faces[r.ID] = x.faceOf(r, c.reading)
+		}
+	}
+	holders := c.holders(u.Cursors)
+	u.decisions, u.texted = c.decisions(holders)
+	u.Closed, u.ids.Taken = c.closedUnsent(u.Cursors)
+	u.ids.Ceilings = x.ceilings(holders)
+	return u
 }
 
 // openStubs returns each cloudlet's in the order of their arrival.
@@ -70,61 +105,161 @@ func (x index) openStubs() (at map[string]call.Stubs, wanted []uint64) {
 	return at, wanted
 }
 
-// isSent reports whether its first cloudlet has sent a message from its log. A hub's desk, a site's decision or a carrier may have brought it sooner, and a held one has no seq.
-func (u Unfinished) isSent(m *message) bool {
-	cursor := u.Cursors[m.Producer]
-	return m.Producer == m.Home() && m.Seq != 0 && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
-}
-
-// closedUnsent returns the keys, rising, of the decided messages that are neither sent nor among the Messages.
-func (x index) closedUnsent(u Unfinished) (keys []uint64) {
-	isOpen := map[uint64]bool{}
-	for _, q := range u.Messages {
-		isOpen[q.Key] = true
-	}
-	for stored := range x.scan(key(messagesTable), nil, false) {
-		m := &message{}
-		if decode(stored.Value(), m.code); m.hasCome() && len(m.Marks) > 0 && !isOpen[m.Key] && !u.isSent(m) {
-			keys = append(keys, m.Key)
-		}
-	}
-	slices.Sort(keys)
-	return keys
-}
-
-// ofOpenRows returns messages in the order of their arrival, and decisions the oldest first.
-func (x index) ofOpenRows() (quotes []*call.Quote, decisions []call.Decision) {
-	byArrival, decided := map[uint64]*message{}, newExcerpt(x)
-	for line := range uint64(closedLine) {
-		for stored := range x.scan(key(linesTable, line), nil, false) {
-			for it := range x.items(x.rowByID(lastNumber(stored.Key())), false) {
-				if m := x.storedMessage(it.Key); m.hasCome() && byArrival[m.Arrival] == nil {
-					byArrival[m.Arrival] = m
-					decided.add(it.Key, func(uint64) bool { return true })
+func (c *cargo) carried(m *message) call.CarriedMessage {
+	carried := call.CarriedMessage{Producer: m.Producer, Call: m.Call, Quoted: m.Quoted, Pin: call.Pin(m.Pin), Carriers: m.Carriers}
+	for _, id := range m.Threads {
+		if sender := c.thread(id).Sender; sender != 0 && sender != id {
+			if carried.Threads == nil {
+				carried.Threads = map[uint64]int{}
+			}
+			for n := range c.thread(sender).known.Full + 1 {
+				if threadOf(sender, n) == id {
+					carried.Threads[sender] = n
 				}
 			}
 		}
 	}
-	for _, arrival := range slices.Sorted(maps.Keys(byArrival)) {
-		quotes = append(quotes, call.QuoteOf(byArrival[arrival].Producer, byArrival[arrival].Call))
+	for _, borne := range m.Bears {
+		var l label
+		if c.load(key(idsTable, hashOf(borne.ID)), l.code); l.Row != 0 {
+			l.Version = c.row(l.Row).Version
+		}
+		carried.IDs = append(carried.IDs, call.BorneID{ID: borne.ID, As: borne.As, Version: l.Version, IsFormer: l.Row == 0})
 	}
-	decisions = decided.newestFirst()
-	slices.Reverse(decisions)
-	return quotes, decisions
+	return carried
 }
 
-// Journal returns entries from which a new index has all of it.
+// decisions returns those on the messages that are taken, the oldest first, and the keys of the answers that have been texted.
+func (c *cargo) decisions(holders []string) (all []call.Decision, texted []uint64) {
+	byKey := map[uint64]*call.Decision{}
+	for _, messageKey := range slices.Sorted(maps.Keys(c.taken)) {
+		for _, mark := range c.message(messageKey).ownMarks() {
+			if byKey[mark.Key] == nil {
+				byKey[mark.Key] = c.decisionOf(mark)
+			}
+			byKey[mark.Key].Add(mark.Cover(), call.Ref{Key: messageKey, As: mark.As})
+		}
+	}
+	for _, cloudlet := range holders {
+		c.addressAnswers(cloudlet, byKey)
+	}
+	for _, d := range byKey {
+		all = append(all, *d)
+	}
+	slices.SortFunc(all, func(a, b call.Decision) int { return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.Key, b.Key)) })
+	for _, d := range all {
+		if d.Answer != nil && c.get(key(textedTable, d.Key)) != nil {
+			texted = append(texted, d.Key)
+		}
+	}
+	return all, texted
+}
+
+// addressAnswers gives some decisions back the addressees that they have at one cloudlet.
+func (x index) addressAnswers(cloudlet string, decisions map[uint64]*call.Decision) {
+	for stored := range x.scan(key(repliesTable, hashOf(cloudlet), call.Answers), nil, false) {
+		r := wire.NewReader(stored.Value())
+		_, _, reply := r.Uint(), r.Uint(), call.ReadReply(r, report.OriginID{})
+		if d := decisions[reply.Key]; d != nil && d.Answer != nil {
+			if d.Answer.To == nil {
+				d.Answer.To = map[string][]report.OriginID{}
+			}
+			d.Answer.To[cloudlet] = reply.To
+		}
+	}
+}
+
+// MayReadAgain reports whether a cloudlet has yet to look, under this release, for the pleas that an earlier one has passed over.
+func MayReadAgain(cursor call.Cursor) bool {
+	return cursor.Earlier != 0 && cursor.Marks[0].Seq <= cursor.Earlier
+}
+
+// isSent reports whether its first cloudlet has sent a message from its log, for the last time. A hub's desk, a site's decision
+// or a carrier may have brought it sooner, and a held one has no seq.
+func isSent(m *scene.Message, cursor call.Cursor) bool {
+	return m.Producer == m.Home() && m.Seq != 0 && !MayReadAgain(cursor) && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
+}
+
+// closedUnsent returns the keys, rising, of the decided messages that are neither sent nor taken. It also gives
+// the hashes of their IDs, and of those that earlier operations have left so, since another log may come to the same seqs.
+func (c *cargo) closedUnsent(cursors map[string]call.Cursor) (keys, ids []uint64) {
+	for stored := range c.scan(key(messagesTable), nil, false) {
+		m := &message{}
+		if decode(stored.Value(), m.code); !m.hasCome() || len(m.Marks) == 0 || c.taken[m.Key] || isSent(&m.Message, cursors[m.Producer]) {
+			continue
+		}
+		if keys = append(keys, m.Key); m.Seq > cursors[m.Producer].Marks[0].Seq {
+			for _, borne := range m.Bears {
+				ids = append(ids, hashOf(borne.ID))
+			}
+		}
+	}
+	for stored := range c.scan(key(idsTable), nil, false) {
+		var l label
+		if decode(stored.Value(), l.code); l == (label{}) {
+			ids = append(ids, lastNumber(stored.Key()))
+		}
+	}
+	slices.Sort(keys)
+	return keys, ids
+}
+
+// holders names the cloudlets that have cursors, and any other that has had a message which is taken.
+func (c *cargo) holders(cursors map[string]call.Cursor) []string {
+	all := slices.Collect(maps.Keys(cursors))
+	for messageKey := range c.taken {
+		m := c.message(messageKey)
+		all = append(append(all, m.Home()), m.Carriers...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// ceilings returns those of some cloudlets' IDs.
+func (x index) ceilings(cloudlets []string) map[string]uint64 {
+	all := map[string]uint64{}
+	for _, cloudlet := range cloudlets {
+		var ceiling uint64
+		if x.load(key(ceilingsTable, hashOf("ids", cloudlet)), func(c coder) { numbers(c, &ceiling) }) {
+			all[cloudlet] = ceiling
+		}
+	}
+	return all
+}
+
+// Messages goes through those that go along.
+func (u Unfinished) Messages(yield func(*call.CarriedMessage) bool) {
+	for _, load := range u.loads {
+		for i := range load {
+			if !yield(&load[i]) {
+				return
+			}
+		}
+	}
+}
+
+// LeaveDrills is for a next operation that is real. There, a sender's word that it is no drill adds no urgency.
+func (u Unfinished) LeaveDrills() {
+	for m := range u.Messages {
+		m.Plight.Signs &^= plight.NoDrill
+	}
+}
+
+// Journal returns entries from which a new index has all of it. The decisions come first, so that each row is whole when it appears.
 func (u Unfinished) Journal(at time.Time) []*call.Entry {
-	entries := []*call.Entry{{At: at, Wanted: u.Wanted}}
+	entries := []*call.Entry{{At: at, Wanted: u.Wanted, Carried: &u.ids}}
 	for _, producer := range slices.Sorted(maps.Keys(u.Cursors)) {
 		c := u.Cursors[producer]
 		entries[0].Deliveries = append(entries[0].Deliveries, call.Delivery{Producer: producer, Batch: call.Batch{Stubs: u.Stubs[producer], Through: c.Marks[0], Done: c.Done, Top: c.Top}})
 	}
-	for some := range slices.Chunk(u.Messages, callsPerEntry) {
-		entries = append(entries, &call.Entry{At: at, Quotes: some})
-	}
-	for _, d := range u.Decisions {
+	for _, d := range u.decisions {
 		entries = append(entries, &call.Entry{At: d.At, Decision: &d, Again: true})
+	}
+	if len(u.texted) > 0 {
+		entries = append(entries, &call.Entry{At: at, Texted: u.texted})
+	}
+	for _, load := range u.loads {
+		entries = append(entries, &call.Entry{At: at, Carried: &call.Carried{Messages: load}})
 	}
 	return entries
 }

@@ -24,7 +24,7 @@ func TestAClosedCallDoesNotComeBackInALaterOperation(t *testing.T) {
 		check(d.Rule(t.Context(), call.Decision{ID: row.ID, State: call.Closed, By: "lee"}, noon))
 	}
 	for n := range operation.ID(2) {
-		left := check(d.Unfinished(t.Context(), true))
+		left := check(d.Unfinished(t.Context(), Choice{}))
 		d.stop()
 		book := check(ledger.Open(dir, rules.Default()))
 		next := operation.Operation{ID: operation.ID(noon.UnixMilli()) + n, Name: fmt.Sprint("storm ", n), By: "lee"}
@@ -38,5 +38,24 @@ func TestAClosedCallDoesNotComeBackInALaterOperation(t *testing.T) {
 	d.deliver(passedOn, numbered, later)
 	if rows := d.rows(); len(rows) != 1 || rows[0].Seq != later.Seq {
 		t.Errorf("the last operation has %+v, and not only Dee's call", rows)
+	}
+}
+
+func TestASwitchIsRefusedIfACallIsReopenedBehindIt(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	d.deliver(d.from("ana", 0), d.from("ben", 5000))
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "lee"}, noon))
+	beginAfter := func(late call.Decision) error {
+		left := check(d.Unfinished(t.Context(), Choice{}))
+		must(d.Decide(t.Context(), late, noon))
+		next := operation.Operation{ID: operation.ID(noon.UnixMilli()), Name: "storm", By: "lee"}
+		return d.book.Begin(ledger.Beginning{Operation: next, Calls: left.Journal(noon), CallsSeen: left.Entries})
+	}
+	if err := beginAfter(call.Decision{ID: "C-p1-1", State: call.Acknowledged, By: "lee"}); !errors.Is(err, ledger.ErrCallsCame) {
+		t.Fatalf("after a reopening: %v", err)
+	}
+	if err := beginAfter(call.Decision{ID: "C-p1-2", State: call.Acknowledged, By: "lee"}); err != nil && !errors.Is(err, ledger.ErrNextOperation) {
+		t.Fatalf("after a decision on a call that goes along: %v", err)
 	}
 }

@@ -54,6 +54,7 @@ func (s *sorter) take(e *call.Entry) {
 	s.learn(&s.memo.threads, threadsTable)
 	s.learn(&s.memo.stubs, stubsTable)
 	s.takeNames(e)
+	s.takeCarried(e.Carried)
 	add, decide := s.readersOf(e)
 	addQuote := func(q *call.Quote) {
 		s.expect(&q.Call)

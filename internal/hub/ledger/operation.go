@@ -22,7 +22,7 @@ import (
 var (
 	// ErrNextOperation is the Err of a ledger whose file now holds a later operation.
 	ErrNextOperation = fmt.Errorf("%w: the hubs are starting a new operation; try again in a moment", ErrUnavailable)
-	// ErrCallsCame refuses a drill that would take the place of calls which nobody has looked at.
+	// ErrCallsCame refuses a drill that would take the place of calls which nobody has looked at, or a switch that would leave a new decision behind.
 	ErrCallsCame = fmt.Errorf("%w: calls have come meanwhile", ErrStale)
 
 	// ErrNoRecord is the error for opening an operation that is gone.
@@ -252,18 +252,30 @@ func (o operationMemory) isUnwarned(cloudlet string, drill operation.Operation) 
 	return drill.Drill && last < drill.ID && !o.list[i].Drill
 }
 
-// RealInTheDrill returns a test for the messages that are no part of the drill which the ledger holds: they came too late for the operation
-// before, or from a form that did not say "exercise" yet. home is the cloudlet that the sender reached. It returns nil unless a drill has followed another operation.
-func (l *Ledger) RealInTheDrill() func(producer string, seq uint64, home string, received time.Time) bool {
+// RealInTheDrill returns a test for the messages that are no part of the drill which the ledger holds: their senders say so, or they came
+// too late for the operation before, or from a form that did not say "exercise" yet. It returns nil in a real operation.
+func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
 	o, drill := l.view().operations, l.Operation()
-	if !drill.Drill || drill.ID == 0 {
+	if !drill.Drill {
 		return nil
 	}
-	return func(producer string, seq uint64, home string, received time.Time) bool {
+	return func(producer string, c *call.Call) bool {
+		m := operation.OfCall(producer, c)
+		if m.NoDrill || drill.ID == 0 {
+			return m.NoDrill
+		}
 		// Its cloudlet may have been away since an earlier drill. One that is held has seq 0, and is on a disk that may not know of this one.
-		wasUnwarned := o.progress[operation.CloudletNode(producer)].Missed(seq)
-		return wasUnwarned || o.isUnwarned(home, drill) || o.list.WasRealBefore(drill.ID, home, received)
+		wasUnwarned := o.progress[operation.CloudletNode(producer)].Missed(c.Seq)
+		if isACopy := m.Home != producer; isACopy { // Its counter is no higher than its seq at home.
+			wasUnwarned = wasUnwarned || c.Origin.Counter <= o.progress[operation.CloudletNode(m.Home)].LastMissed()
+		}
+		return wasUnwarned || o.isUnwarned(m.Home, drill) || o.list.WasRealBefore(drill.ID, m)
 	}
+}
+
+// IsEventOfAnEndedOperation reports whether an event's ID had been given out when the operation that is held began. A carried call may name one.
+func (l *Ledger) IsEventOfAnEndedOperation(id uint64) bool {
+	return id <= l.view().operations.used.LastID
 }
 
 // handovers adds how far each cloudlet's log has been counted.

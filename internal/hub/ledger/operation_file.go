@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -35,6 +36,12 @@ func (l *Ledger) lockFor(c command) (unlock func()) {
 
 // endOperation is apply for a Beginning.
 func (l *Ledger) endOperation(b *Beginning, e effect, index uint64) error {
+	if leaves, err := l.leavesADecisionBehind(b); err != nil {
+		l.fail(err)
+		return err
+	} else if leaves {
+		return ErrCallsCame
+	}
 	next := l.disk.successor()
 	defer next.discard()
 	records, err := l.nextFile(b, e, index)
@@ -192,6 +199,39 @@ func (l *Ledger) firstCalls(b *Beginning, f *beganFact) (entries []*call.Entry, 
 		entries[i] = &stamped
 	}
 	return entries, nil
+}
+
+// leavesADecisionBehind reports whether one has come, while a Beginning was on its way, that firstCalls cannot take along with its call.
+// After a real operation, that is one which reopens a call that stays behind. After a drill, it is any on a call that goes along.
+func (l *Ledger) leavesADecisionBehind(b *Beginning) (bool, error) {
+	carriesWholeRows := len(b.Calls) > 0 && b.Calls[0].Carried != nil // Earlier releases did not, and refused nothing.
+	if !carriesWholeRows || l.mem.operations.list.Running().ID != l.mem.operations.held {
+		return false, nil
+	}
+	goesAlong, wasDrill := map[uint64]bool{}, l.mem.heldOperation().Drill
+	for _, entry := range b.Calls {
+		for messageKey := range entry.MessageKeys {
+			goesAlong[messageKey] = true
+		}
+	}
+	for n := b.CallsSeen + 1; n <= l.mem.callEntries; n++ {
+		entry, err := l.CallEntry(n)
+		if err != nil {
+			return false, err
+		}
+		for messageKey := range entry.MessageKeys {
+			goesAlong[messageKey] = goesAlong[messageKey] || !wasDrill
+		}
+		for _, cover := range cmp.Or(entry.Decision, &call.Decision{}).Covers {
+			isLost := func(ref call.Ref) bool {
+				return wasDrill && goesAlong[ref.Key] || !wasDrill && !goesAlong[ref.Key] && cover.State != call.Closed
+			}
+			if slices.ContainsFunc(cover.Seen, isLost) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // volumesOf returns the stretch of the volumes that holds an ended operation. It is empty if a restore has lost that operation.

@@ -14,14 +14,16 @@
 //   - A cloudlet restarts as it follows, and refuses connections for a moment. One that runs an earlier release follows once it
 //     is upgraded, and its real calls arrive meanwhile.
 //
-// `--carry` takes along every call that is not closed, with its ID, owner and notes. Texts that crest could not read count as
+// `--carry` takes along every row that is not closed, whole: its IDs, version, messages, counts, decisions and waiting answers.
+// A closed row of the same sender goes along only if the open one would be different without it. The hubs first sort the next
+// journal in memory, and refuse the switch if any row would change. A decision that overtakes it has it worked out anew. Texts that crest could not read count as
 // calls here. Possible pleas always go along, also through a drill. Incidents do not. A closed call that its cloudlet has yet to
 // send is left out when it comes, in any later operation. Each author's first decision on a carried row with several messages
 // gets 409, once at each hub.
 //
 // Before a drill, the hubs ask every cloudlet that they have ever counted. They refuse while one does not answer or a call is
 // open, since real people would be taken for actors. Such a cloudlet must return, or be retired. A report that a cloudlet saves
-// before its form says "exercise" is real. Its call shows in the drill, with `real` set and `exercise` false in every format.
+// before its form says "exercise" is real, and so is one whose sender says that it is no drill. Its call shows in the drill, with `real` set and `exercise` false in every format.
 // Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. The
 // first rankings after a real operation also count what that one had not ranked.
 //
@@ -33,7 +35,7 @@
 //
 // A backup holds the ended operations too. Restoring one from an earlier operation does not bring that operation back: the
 // witnesses and the cloudlets remember the switch. The hubs file the backup as the ended operation, begin the running one again,
-// empty, and get its calls from the cloudlets. A call that was carried gets the owner that the backup gives it. The running
+// with the real rows that are not closed in the backup, unless that operation is purged. The cloudlets send the rest. The running
 // operation's decisions and rulings are lost, but its event IDs stay if a hub's witness survives.
 //
 // # Exports and purges

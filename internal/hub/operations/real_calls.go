@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,14 +64,14 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
-	left, failure := s.Calls.Unfinished(ctx, !ended.Drill || ended.ID != 0)
+	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill()})
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {
 	case err != nil:
 		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
 	case ended.Drill:
-		s.keepOnlyReal(&left, ended)
+		s.keepOnlyRealStubs(left.Stubs, ended)
 	case left.Rows > 0 && r.Drill:
 		return refuse(closeBeforeADrill, left.Rows)
 	case left.Rows > 0 && !r.Carry:
@@ -80,51 +79,28 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	case r.Drill && len(silent) > 0:
 		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back, or retire them", someOf(silent))
 	}
+	if !r.Drill {
+		left.LeaveDrills()
+	}
+	changed, err := left.Changed()
+	if err != nil {
+		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+	} else if len(changed) > 0 {
+		const reason = "the next operation would not show %s as this one does, so nothing was changed; this is a bug in crest, and those calls must be closed first"
+		return left, &ledger.Conflict{Reason: fmt.Sprintf(reason, someOf(changed))}
+	}
 	return left, nil
 }
 
-// keepOnlyReal leaves out a drill's calls, but for all that a real caller has written, and the decisions on that.
-func (s *Service) keepOnlyReal(left *calls.Unfinished, drill operation.Operation) {
-	isReal, progress, realSenders := s.Ledger.RealInTheDrill(), s.Ledger.Progress(), map[string]bool{}
-	standsByItself := func(q *call.Quote) bool {
-		return isReal != nil && isReal(q.Producer, q.Seq, cmp.Or(q.Origin.Producer, q.Producer), q.Received)
-	}
-	for _, q := range left.Messages {
-		if standsByItself(q) && q.Sender() != "" {
-			realSenders[q.Sender()] = true
-		}
-	}
-	left.Messages = slices.DeleteFunc(left.Messages, func(q *call.Quote) bool { return !standsByItself(q) && !realSenders[q.Sender()] })
-	left.Decisions = onlyOn(left.Messages, left.Decisions)
-	for producer, stubs := range left.Stubs { // A stub has no time, and its counter is no higher than its seq.
-		left.Stubs[producer] = slices.DeleteFunc(stubs, func(stub call.Stub) bool {
+// keepOnlyRealStubs leaves out those of a drill. A stub has no time, and its counter is no higher than its seq.
+func (s *Service) keepOnlyRealStubs(all map[string]call.Stubs, drill operation.Operation) {
+	progress := s.Ledger.Progress()
+	for producer, stubs := range all {
+		all[producer] = slices.DeleteFunc(stubs, func(stub call.Stub) bool {
 			first := progress[operation.CloudletNode(stub.Origin.Producer)]
 			return first.Running >= drill.ID && stub.Origin.Counter > first.LastMissed()
 		})
 	}
-}
-
-// onlyOn narrows decisions to some messages.
-func onlyOn(messages []*call.Quote, all []call.Decision) (narrowed []call.Decision) {
-	has := map[uint64]bool{}
-	for _, q := range messages {
-		has[q.Key] = true
-	}
-	for _, d := range all {
-		var covers []call.Cover
-		for _, cover := range d.Covers {
-			if cover.Seen = slices.DeleteFunc(slices.Clone(cover.Seen), func(ref call.Ref) bool { return !has[ref.Key] }); len(cover.Seen) > 0 {
-				covers = append(covers, cover)
-			}
-		}
-		if d.Head != nil && !has[d.Head.Key] {
-			d.Head = nil
-		}
-		if d.Covers = covers; len(covers) > 0 {
-			narrowed = append(narrowed, d)
-		}
-	}
-	return narrowed
 }
 
 // inService names the cloudlets that some ranking has counted, and that are still in the fleet.
@@ -146,16 +122,27 @@ func someOf(ids []string) string {
 	return strings.Join(ids, ", ")
 }
 
-// restoredDecisions returns those on the open calls of a backup from an ended real operation. The cloudlets send again the calls that were carried, and they find their owners.
-func (s *Service) restoredDecisions(ctx context.Context) []*call.Entry {
+// restoredCalls returns the real rows that are not closed in a backup from an ended operation. They may have been carried, and their cloudlets
+// may be gone. Those of a purged operation are left to the cloudlets, which send again all that the running one has.
+func (s *Service) restoredCalls(ctx context.Context) []*call.Entry {
 	list, held := s.Ledger.Operations(), s.Ledger.Operation()
-	if i, _ := list.Index(held.ID); slices.ContainsFunc(list[i:], func(o operation.Operation) bool { return o.Drill || o.IsPurged() }) {
+	i, _ := list.Index(held.ID)
+	if slices.ContainsFunc(list[i:], operation.Operation.IsPurged) {
 		return nil
 	}
-	left, err := s.Calls.Unfinished(ctx, true)
+	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill()}
+	for j := i + 1; j < len(list); j++ { // A drill follows a real operation only once every call is closed.
+		choice.OnlyDoubtful = choice.OnlyDoubtful || list[j].Drill && !list[j-1].Drill
+	}
+	left, err := s.Calls.Unfinished(ctx, choice)
+	for ; errors.Is(err, calls.ErrBehind) && sleep.For(ctx, firstPause); left, err = s.Calls.Unfinished(ctx, choice) {
+	}
 	if err != nil {
-		slog.Warn("cannot read the backup's calls in time, so make the decisions on them again", "error", err)
+		slog.Error("cannot read the backup's calls, so only those that the cloudlets have come back, without their decisions", "error", err)
 		return nil
 	}
-	return calls.Unfinished{Decisions: left.Decisions}.Journal(s.Clock.Now().UTC())
+	if left.Cursors, left.Stubs, left.Wanted = nil, nil, nil; !list.Running().Drill {
+		left.LeaveDrills()
+	}
+	return left.Journal(s.Clock.Now().UTC())
 }

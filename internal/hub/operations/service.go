@@ -34,6 +34,8 @@ const (
 	// A clock that has not heard the hubs falls behind by at most one part in driftShare. mostDrift bounds what one long-lost cloudlet leaves in doubt.
 	driftShare = 10_000
 	mostDrift  = time.Minute
+	// A switch that a call or a decision overtakes is worked out anew, up to mostTries times.
+	mostTries = 3
 )
 
 var errUnsureOfTime = fmt.Errorf("%w: the hubs have rebooted, and have yet to check the time with the cloudlets; try again in a minute", ledger.ErrUnavailable)
@@ -123,6 +125,17 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	if err := s.checkRoom(ctx); err != nil {
 		return ended, err
 	}
+	next, err := s.begin(ctx, as, ended, r)
+	for try := 1; errors.Is(err, ledger.ErrCallsCame) && try < mostTries && ctx.Err() == nil; try++ {
+		next, err = s.begin(ctx, as, ended, r)
+	}
+	if errors.Is(err, ledger.ErrCallsCame) {
+		err = fmt.Errorf("%w: %w; try again", ledger.ErrUnavailable, err)
+	}
+	return next, err
+}
+
+func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.Operation, r operation.Request) (operation.Operation, error) {
 	left, err := s.callsToCarry(ctx, ended, r)
 	if err != nil {
 		return ended, err
@@ -136,10 +149,7 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	for _, h := range b.Handovers {
 		b.Operation.Drift = max(b.Operation.Drift, h.Drift)
 	}
-	if err = as.Begin(b); errors.Is(err, ledger.ErrCallsCame) {
-		err = fmt.Errorf("%w: %w; try again", ledger.ErrUnavailable, err)
-	}
-	return b.Operation, err
+	return b.Operation, as.Begin(b)
 }
 
 func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]operation.Handover {
@@ -151,7 +161,7 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		}
 		all[m.ID] = h
 	}
-	for _, q := range left.Messages {
+	for q := range left.Messages {
 		if h, known := all[q.Producer]; known && q.Seq != 0 {
 			h.Carried = append(h.Carried, q.Seq)
 			all[q.Producer] = h

@@ -46,6 +46,8 @@ type Entry struct {
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Quotes are messages that a hub took while it was in a minority.
 	Quotes []*Quote `json:"quotes,omitempty"`
+	// Carried is only in the first entries of an operation.
+	Carried *Carried `json:"carried,omitempty"`
 	// Texted has the keys of some answers that a gateway has taken.
 	Texted []uint64 `json:"texted,omitempty"`
 	// Wanted has the keys of some doubtful messages whose texts a reader has asked for.

@@ -331,7 +331,7 @@ func (c *Call) readTexts(f fields) {
 
 func readPlight(f fields) plight.Plight {
 	return plight.Plight{
-		Signs:   plight.Signs(choice(f, signsField, 0)) & plight.AllSigns,
+		Signs:   plight.Signs(choice(f, signsField, 0)) & (plight.AllSigns | plight.NoDrill),
 		People:  int32(min(choice(f, peopleField, 0), plight.MostPeople)),
 		WaterCm: int32(min(choice(f, waterField, 0), plight.MostWaterCm)),
 	}

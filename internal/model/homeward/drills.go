@@ -1,21 +1,21 @@
 package homeward
 
 import (
-	"cmp"
+	"slices"
+
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
 	"crest/internal/model/rules"
-	"slices"
 )
 
 // IsOfAnEndedDrill reports whether a decision was made in a drill that is over, or on one of its calls.
 func IsOfAnEndedDrill(d *call.Decision, operations operation.List) bool {
-	return operations.WasDrill(d.Site, d.At) || d.Head != nil && isPlayed(d.Head.Producer, &d.Head.Call, operations)
+	made := operation.Message{Home: d.Site, Received: d.At, NoDrill: d.Head != nil && operation.OfCall(d.Head.Producer, &d.Head.Call).NoDrill}
+	return operations.WasPlayed(made) || d.Head != nil && isPlayed(d.Head.Producer, &d.Head.Call, operations)
 }
 
-// isPlayed is false of a held call, whose disk may not have known of the drill.
 func isPlayed(producer string, c *call.Call, operations operation.List) bool {
-	return c.Seq != 0 && operations.WasDrill(cmp.Or(c.Origin.Producer, producer), c.Received)
+	return operations.WasPlayed(operation.OfCall(producer, c))
 }
 
 // Outlasts reports whether news that the hubs lack still means something in the running operation, given that operation's first epoch.

@@ -122,27 +122,6 @@ func (l List) WithoutAuthors() List {
 	return l
 }
 
-// EndedDrillAt returns the drill that has ended, and was surely running at a cloudlet when its clock read t. A zero t is unknown.
-func (l List) EndedDrillAt(cloudlet string, t time.Time) (_ Operation, found bool) {
-	for i := 1; i < len(l) && !t.IsZero(); i++ {
-		if drill, next := l[i-1], l[i]; drill.Drill && !t.Before(drill.ID.Time()) && t.Before(next.ID.Time().Add(-next.Drift)) {
-			return drill, !slices.Contains(drill.Unwarned, cloudlet)
-		}
-	}
-	return Operation{}, false
-}
-
-// WasDrill reports whether there is an EndedDrillAt.
-func (l List) WasDrill(cloudlet string, t time.Time) bool {
-	_, found := l.EndedDrillAt(cloudlet, t)
-	return found
-}
-
-// WasRealBefore reports whether a time lies in a real operation before some other.
-func (l List) WasRealBefore(id ID, cloudlet string, t time.Time) bool {
-	return !t.IsZero() && t.Before(id.Time()) && !l.WasDrill(cloudlet, t)
-}
-
 // Purged lists the operations whose records are to be deleted.
 func (l List) Purged() (ids []ID) {
 	for _, o := range l {

@@ -27,8 +27,11 @@ const (
 	Hurt
 	// Frail is for someone who is a child, old, disabled or pregnant.
 	Frail
+	// NoDrill, in a drill, is the sender's own word that the emergency is real. No reader of texts gives it.
+	NoDrill
 
-	AllSigns = 2*Frail - 1
+	// AllSigns are those that tell of the people.
+	AllSigns = NoDrill - 1
 )
 
 // The most that a Plight holds.
@@ -60,6 +63,8 @@ const (
 	countedPeople     = 128
 	// Water adds a point for each cmPerPoint, up to overheadCm. From wadingCm on, it is the sign Water too.
 	cmPerPoint, wadingCm, overheadCm = 10, 50, 200
+	// noDrillPoints put a real call before any actor's, however long that has waited.
+	noDrillPoints = 300
 )
 
 func (p Plight) signs() Signs {
@@ -69,8 +74,11 @@ func (p Plight) signs() Signs {
 	return p.Signs
 }
 
-// Urgency is at most 255. The gravest sign counts in full, and each other one half.
+// Urgency is at most 255, but for NoDrill. The gravest sign counts in full, and each other one half.
 func (p Plight) Urgency() (points int) {
+	if p.Signs&NoDrill != 0 {
+		points = noDrillPoints
+	}
 	share := 1
 	for i, sign := range signs {
 		if p.signs()&(1<<i) != 0 {

@@ -3,6 +3,8 @@ name: Español
 phrases:
   This is an exercise. No help is sent.: Esto es un simulacro. No se envía ayuda.
   In a real emergency, tell the staff here or call emergency services.: En una emergencia real, avise al personal de aquí o llame a emergencias.
+  This is a real emergency, and no part of the exercise: Es una emergencia real, y no es parte del simulacro
+  Your report is marked as real. It goes to the responders ahead of the exercise, and is kept when that ends.: Su reporte está marcado como real. Va a los equipos de respuesta antes que el simulacro, y se conserva cuando este termine.
   That report is closed.: Ese reporte está cerrado.
   Report an event: Reportar un suceso
   Report station: Estación de reportes

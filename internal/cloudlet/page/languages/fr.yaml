@@ -3,6 +3,8 @@ name: Français
 phrases:
   This is an exercise. No help is sent.: Ceci est un exercice. Aucun secours n'est envoyé.
   In a real emergency, tell the staff here or call emergency services.: En cas de véritable urgence, prévenez le personnel sur place ou appelez les secours.
+  This is a real emergency, and no part of the exercise: C'est une urgence réelle, et non l'exercice
+  Your report is marked as real. It goes to the responders ahead of the exercise, and is kept when that ends.: Votre signalement est marqué comme réel. Il va aux secours avant ceux de l'exercice, et sera conservé après celui-ci.
   That report is closed.: Ce signalement est fermé.
   Report an event: Signaler un événement
   Report station: Poste de signalement

@@ -3,6 +3,8 @@ name: Kreyòl
 phrases:
   This is an exercise. No help is sent.: Sa a se yon egzèsis. Yo p ap voye sekou.
   In a real emergency, tell the staff here or call emergency services.: Si se yon vrè ijans, di moun k ap travay isit la, oswa rele sèvis ijans.
+  This is a real emergency, and no part of the exercise: Se yon vrè ijans, se pa egzèsis la
+  Your report is marked as real. It goes to the responders ahead of the exercise, and is kept when that ends.: Rapò ou make kòm vrè. Li ale jwenn sekouris yo anvan egzèsis la, epi y ap kenbe l lè egzèsis la fini.
   That report is closed.: Rapò sa a fèmen.
   Report an event: Rapòte yon pwoblèm
   Report station: Estasyon rapò

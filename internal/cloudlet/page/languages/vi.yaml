@@ -3,6 +3,8 @@ name: Tiếng Việt
 phrases:
   This is an exercise. No help is sent.: Đây là diễn tập. Sẽ không có cứu hộ.
   In a real emergency, tell the staff here or call emergency services.: Nếu khẩn cấp thật, hãy báo cho nhân viên ở đây hoặc gọi số khẩn cấp.
+  This is a real emergency, and no part of the exercise: Đây là tình huống khẩn cấp thật, không phải diễn tập
+  Your report is marked as real. It goes to the responders ahead of the exercise, and is kept when that ends.: Báo cáo của bạn được đánh dấu là thật. Nó được gửi đến đội cứu hộ trước các báo cáo diễn tập, và được giữ lại khi diễn tập kết thúc.
   That report is closed.: Báo cáo đó đã đóng.
   Report an event: Báo cáo sự việc
   Report station: Trạm báo cáo

@@ -1,0 +1,56 @@
+package operation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"crest/internal/model/call"
+	"crest/internal/model/plight"
+	"crest/internal/model/report"
+)
+
+// Message is all that decides whether something which has reached a node by any way belongs to a drill.
+type Message struct {
+	// Home is the cloudlet that its sender reached, and Received the time by that one's clock. A zero time is unknown.
+	Home     string
+	Received time.Time
+	// NoDrill is its sender's own word that it is real.
+	NoDrill bool
+}
+
+// OfReport takes a saved report.
+func OfReport(r *report.Report) Message {
+	return Message{r.Origin.ID.Producer, r.Origin.Latest, !r.Origin.Latest.IsZero() && r.SaysNoDrill()}
+}
+
+// OfCall takes a message as a cloudlet has read it. One that is held gets no time, since its disk may not have known of a drill.
+func OfCall(producer string, c *call.Call) Message {
+	m := Message{Home: cmp.Or(c.Origin.Producer, producer), NoDrill: c.Plight.Signs&plight.NoDrill != 0}
+	if c.Seq != 0 {
+		m.Received = c.Received
+	}
+	return m
+}
+
+// EndedDrillOf returns the drill that has ended, and that a message was surely part of. In doubt there is none, and the message is real.
+func (l List) EndedDrillOf(m Message) (_ Operation, found bool) {
+	for i := 1; i < len(l) && !m.Received.IsZero() && !m.NoDrill; i++ {
+		drill, next := l[i-1], l[i]
+		if drill.Drill && !m.Received.Before(drill.ID.Time()) && m.Received.Before(next.ID.Time().Add(-next.Drift)) {
+			return drill, !slices.Contains(drill.Unwarned, m.Home)
+		}
+	}
+	return Operation{}, false
+}
+
+// WasPlayed reports whether there is an EndedDrillOf.
+func (l List) WasPlayed(m Message) bool {
+	_, found := l.EndedDrillOf(m)
+	return found
+}
+
+// WasRealBefore reports whether a message is real, and from before some operation.
+func (l List) WasRealBefore(id ID, m Message) bool {
+	return !m.Received.IsZero() && m.Received.Before(id.Time()) && !l.WasPlayed(m)
+}

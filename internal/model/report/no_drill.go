@@ -1,0 +1,27 @@
+package report
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/gosimple/unidecode"
+)
+
+// NoDrill is what the form adds to the text of a sender who ticks that the emergency is real.
+const NoDrill = "This is not a drill."
+
+// noDrill has the form's five languages, without accents. The sender of a text message is told to reply with the one word.
+var noDrill = regexp.MustCompile(`(?m)^\W*real\b|\b(` + strings.Join([]string{
+	`(not|no|isn'?t|ain'?t)( part of| in)?( an?| the| your| this)? (drill|exercise|test|simulation)`,
+	`(this is|it'?s|it is|is for)( an?)? real`, `real[- ](life |world )?emergency`, `no duff`,
+	`no es( parte)?( un| una| el| del| de un)? (simulacro|ejercicio|prueba)`, `(es|emergencia) real`,
+	`pas( un| d'| de l'| l'| partie de l')? ?exercice`, `(vraie urgence|urgence reelle)`,
+	`pa( yon)? egzesis`, `khong (phai )?(la )?dien tap`,
+}, "|") + `)\b`)
+
+var spaces = regexp.MustCompile(`[^\S\n]+`)
+
+// SaysNoDrill reports whether its sender says that the emergency is real. That means something only in a drill, and an actor who says it is believed too.
+func (r *Report) SaysNoDrill() bool {
+	return noDrill.MatchString(spaces.ReplaceAllString(strings.ToLower(unidecode.Unidecode(r.Text)), " "))
+}

@@ -1,0 +1,46 @@
+package outage
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+func TestAVictimWhoSaysThatItIsNoDrillComesFirstAndIsCarried(t *testing.T) {
+	for _, isAway := range []bool{false, true} {
+		t.Run(fmt.Sprint("away: ", isAway), func(t *testing.T) {
+			r := start(t, plan{})
+			r.crest("operation", "start", "spring", "--drill")
+			r.awaitFollowing()
+			r.wantCalls(map[string]call.State{r.call(report.Report{Reporter: "actor", Text: "My baby is not breathing, 40 Oak Avenue", Danger: true}): call.Open})
+			heal := func() {}
+			if isAway {
+				heal = cut(r, far)
+			}
+			form := url.Values{"text": {"I fell"}, "where": {"12 Elm Street"}, "real": {"on"}}
+			header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+			if status, receipt := exchange(http.MethodPost, r.layout.Cloudlets[far].URL+"/send", header, []byte(form.Encode())); status != http.StatusCreated || !strings.Contains(string(receipt), "marked as real") {
+				t.Fatalf("the form says %d: %s", status, receipt)
+			}
+			if !isAway {
+				r.wantText("/v1/calls", "12 Elm Street")
+				if rows := get[callsPage](r, "/v1/calls?order=urgent").Calls; rows[0].ID != "C-p2-2" || !rows[0].Real || rows[1].Real {
+					t.Fatalf("the drill lists %+v", rows)
+				}
+			}
+			r.crest("operation", "start", "storm", "--wait", "0s")
+			heal()
+			r.awaitFollowing()
+			r.crest("operation", "purge", "spring")
+			r.wantCalls(map[string]call.State{"C-p2-2": call.Open})
+			if row := get[callsPage](r, "/v1/calls").Calls[0]; row.Name != "12 Elm Street" || row.Urgency > 100 {
+				t.Errorf("the storm has %+v", row)
+			}
+		})
+	}
+}
