@@ -92,6 +92,9 @@ func (d *Desk) saveMissed(ctx context.Context, m message) error {
 	if _, err := d.log.Find(told.Reporter, told.ID); !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
+	if had, err := d.log.MayHaveHad(told, m.sent); had || err != nil {
+		return err
+	}
 	_, err := d.saveOnce(ctx, *told)
 	return err
 }

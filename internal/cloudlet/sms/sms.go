@@ -30,6 +30,7 @@ type Log interface {
 	Save(ctx context.Context, r *report.Report, photos [][]byte) (seq uint64, repeated bool, err error)
 	FindOrigin(report.OriginID) (store.Saved, error)
 	Find(reporter, id string) (store.Saved, error)
+	MayHaveHad(r *report.Report, sent time.Time) (bool, error)
 	Head() uint64
 	Dir() string
 	Mode() (store.Mode, <-chan struct{})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/operation"
@@ -158,6 +159,14 @@ func (s *Store) findShown(key retryKey) (uint64, error) {
 		}
 	}
 	return seq, err
+}
+
+// MayHaveHad reports whether a report that was sent at some time was saved in any operation. Of a purged drill nothing is left to tell, so it had all of its time.
+func (s *Store) MayHaveHad(r *report.Report, sent time.Time) (bool, error) {
+	list, _ := s.Operations()
+	drill, wasPlayed := list.EndedDrillOf(operation.Message{Home: s.Producer(), Received: sent, NoDrill: r.SaysNoDrill()})
+	seq, err := s.disk.find(keyOf(own, r.Reporter, r.ID))
+	return seq != 0 || wasPlayed && drill.IsPurged(), s.notice(err)
 }
 
 // Operations returns those that the log knows, and a channel that is closed when they may have changed.
