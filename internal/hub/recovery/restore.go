@@ -76,7 +76,7 @@ func Restore(hubs []*config.Hub, backup *backup.Archive, now time.Time) (setAsid
 			// No cluster holds an election every second.
 			reached, leastTerm = reached.Join(ledger.BoundAt(now, first.Settings)), uint64(now.Unix())
 		}
-		reached = reached.Join(h.reachIn(cfg.Dir))
+		reached = reached.Join(h.lastLookAt(cfg))
 		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
 		reached.Facts = max(reached.Facts, kept.Facts) + 1
 		if err := restored[i].SaveIfChanged(); err != nil {
@@ -146,16 +146,19 @@ func (h stopped) stage(hubs []*config.Hub, archive *backup.Archive, first *rules
 	return reach, nil
 }
 
-// reachIn returns the reach of the ledger in a folder, if it is this cluster's and can still be read.
-// It knows more than a witness that was lost, or that an earlier release wrote.
-func (h stopped) reachIn(dir string) ledger.Reach {
-	present, err := ledger.OpenReadOnly(dir)
+// lastLookAt returns the reach of the ledger that a hub is about to lose, if it is this cluster's and can still be read.
+// It knows more than a witness that was lost, or that an earlier release wrote. It also saves the trace that the hub stopped too soon to write.
+func (h stopped) lastLookAt(cfg *config.Hub) ledger.Reach {
+	present, err := ledger.OpenReadOnly(cfg.Dir)
 	if err != nil {
 		return ledger.Reach{}
 	}
 	defer present.Close()
 	if present.CheckCluster(h.Cluster, h.Config.Cloudlets) != nil {
 		return ledger.Reach{}
+	}
+	if hasLaterTrace := traceIn(cfg.Witness, present.Facts()) != nil; !hasLaterTrace {
+		saveTrace(cfg.Witness, present)
 	}
 	return present.Reach()
 }

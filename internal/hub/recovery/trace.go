@@ -31,13 +31,8 @@ func (s *Service) keepTrace(ctx context.Context) error {
 		changed := s.Ledger.Changed()
 		// A ledger that is behind its witness would overwrite what it is about to need.
 		if latest := s.Ledger.Latest(); latest != traced && s.Withheld() == nil {
-			packed, err := s.Ledger.Trace().Pack()
-			if err == nil {
-				err = durable.WriteFile(filepath.Join(s.Config.Witness, traceFile), packed)
-			}
-			if traced = latest; err != nil {
-				slog.Warn("cannot note the latest events beside the witness, so a restore would give them new IDs", "error", err)
-			}
+			traced = latest
+			saveTrace(s.Config.Witness, s.Ledger)
 		}
 		select {
 		case <-ctx.Done():
@@ -47,9 +42,26 @@ func (s *Service) keepTrace(ctx context.Context) error {
 	}
 }
 
+// saveTrace replaces the trace beside a witness with a ledger's own, unless that ledger is of an operation
+// that has ended. The running one is then about to begin again, from the trace that is there.
+func saveTrace(witnessDir string, l *ledger.Ledger) {
+	if l.HoldsEndedOperation() || l.Latest() == nil {
+		return
+	}
+	packed, err := l.Trace().Pack()
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(witnessDir, traceFile), packed)
+	}
+	if err != nil {
+		slog.Warn("cannot note the latest events beside the witness, so a restore would give them new IDs", "error", err)
+	}
+}
+
 // ownTrace returns nil unless the hub has a trace with more facts than that.
-func (s *Service) ownTrace(beyond uint64) *ledger.Trace {
-	packed, err := os.ReadFile(filepath.Join(s.Config.Witness, traceFile))
+func (s *Service) ownTrace(beyond uint64) *ledger.Trace { return traceIn(s.Config.Witness, beyond) }
+
+func traceIn(witnessDir string, beyond uint64) *ledger.Trace {
+	packed, err := os.ReadFile(filepath.Join(witnessDir, traceFile))
 	var t *ledger.Trace
 	if err == nil {
 		t, err = ledger.UnpackTrace(packed)
