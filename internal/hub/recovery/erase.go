@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -14,7 +15,11 @@ import (
 	"crest/internal/model/operation"
 )
 
-// Erase deletes what recoveries have left of the purged operations. That includes all that was set aside between the start of one and its purge.
+// erasedFile, in a hub's folder, lists the purged operations of which that folder has nothing left. It is set aside with the rest.
+const erasedFile = "erased"
+
+// Erase deletes what recoveries have left of the purged operations. The caller has deleted all else of them.
+// A folder that was set aside goes if it may hold one of them, and stays if the hub had erased them all by then.
 func (s *Service) Erase(list operation.List) error {
 	dir := s.Config.Dir
 	if waiting, _ := os.ReadDir(filepath.Join(dir, partedDir)); len(waiting) > 0 { // Most hubs have no such folder.
@@ -31,14 +36,33 @@ func (s *Service) Erase(list operation.List) error {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
 		at, notAside := time.Parse(asideLayout, strings.TrimSuffix(entry.Name(), "-ledger"))
-		// A hub's wall clock may be off, and an older backup may have been restored since, so a later folder goes too.
-		if notAside == nil && slices.ContainsFunc(list.Purged(), func(id operation.ID) bool { return at.After(id.Time().Add(-time.Hour)) }) {
-			doomed = append(doomed, filepath.Join(dir, entry.Name()))
+		if notAside == nil && mayHoldAny(path, at, list.Purged()) {
+			doomed = append(doomed, path)
 		}
 	}
 	for _, path := range doomed {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	return errors.Join(err, durable.Sync(dir), durable.Sync(s.Config.Witness))
+	if err := errors.Join(err, durable.Sync(dir), durable.Sync(s.Config.Witness)); err != nil {
+		return err
+	}
+	erased, err := json.Marshal(list.Purged())
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, erasedFile), erased)
+}
+
+// mayHoldAny reports whether a folder that was set aside at some time may have anything of some operations.
+func mayHoldAny(aside string, at time.Time, ids []operation.ID) bool {
+	const clockError = time.Hour
+	var erased []operation.ID
+	if data, err := os.ReadFile(filepath.Join(aside, erasedFile)); err == nil {
+		_ = json.Unmarshal(data, &erased) // Then none counts as erased.
+	}
+	return slices.ContainsFunc(ids, func(id operation.ID) bool {
+		return !slices.Contains(erased, id) && at.After(id.Time().Add(-clockError))
+	})
 }

@@ -87,8 +87,12 @@ func asideName(now time.Time) string { return now.UTC().Format(asideLayout) }
 
 // giveWay empties the folder of a hub that has parted from the others, but keeps its ledger for regain.
 func giveWay(dir string, now time.Time) (aside string, _ error) {
-	if err := ledger.Move(dir, filepath.Join(dir, partedDir, asideName(now)+"-ledger")); err != nil {
+	parted := filepath.Join(dir, partedDir, asideName(now)+"-ledger")
+	if err := ledger.Move(dir, parted); err != nil {
 		return "", err
+	}
+	if err := os.Link(filepath.Join(dir, erasedFile), filepath.Join(parted, erasedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the ledger that is set aside is kept only until its decisions are back", "error", err)
 	}
 	return replaceContents(dir, now, partedDir, ledger.SealedDir)
 }
