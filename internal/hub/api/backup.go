@@ -50,12 +50,12 @@ func (s *server) sendBackup(w http.ResponseWriter, r *http.Request, request back
 	if s.Hubs.Roster != nil {
 		hubs = s.Hubs.Roster()
 	}
-	draft, err := backup.New(s.Ledger, hubs, rows.Dir, rows.Files)
+	draft, err := backup.New(s.Ledger, hubs, rows.Dir, rows.Files, request.Has)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := draft.Write(w, request.Has); err != nil {
+	if err := draft.Write(w); err != nil {
 		slog.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler)
 	}

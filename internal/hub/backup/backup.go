@@ -119,12 +119,14 @@ type Draft struct {
 	hubLedger *ledger.Ledger
 	copied    *ledger.Copy
 	paths     map[sealed.File]string
+	// has names the members that the reader has.
+	has []sealed.Hash
 }
 
-// New prepares a backup of a ledger, with the files of an earlier checkpoint of its calls, if there are any.
-func New(hubLedger *ledger.Ledger, hubs config.Roster, callsDir string, calls sealed.Listing) (_ *Draft, err error) {
-	d := &Draft{manifest: manifest{Calls: calls}, hubLedger: hubLedger, paths: map[sealed.File]string{}}
-	if d.copied, err = hubLedger.Backup(); err != nil {
+// New prepares a backup of a ledger, with the files of an earlier checkpoint of its calls, if there are any. has is the Request's.
+func New(hubLedger *ledger.Ledger, hubs config.Roster, callsDir string, calls sealed.Listing, has []sealed.Hash) (_ *Draft, err error) {
+	d := &Draft{manifest: manifest{Calls: calls}, hubLedger: hubLedger, paths: map[sealed.File]string{}, has: has}
+	if d.copied, err = hubLedger.Backup(has); err != nil {
 		return nil, err
 	}
 	if err := d.copied.NameHubs(hubs); err != nil {
@@ -141,9 +143,9 @@ func New(hubLedger *ledger.Ledger, hubs config.Roster, callsDir string, calls se
 }
 
 // Write sends the backup, without the content of the files that the reader has.
-func (d *Draft) Write(w io.Writer, has []sealed.Hash) error {
+func (d *Draft) Write(w io.Writer) error {
 	known := map[sealed.Hash]bool{}
-	for _, hash := range has {
+	for _, hash := range d.has {
 		known[hash] = true
 	}
 	return d.write(w, func(f sealed.File) (func(io.Writer) error, error) {

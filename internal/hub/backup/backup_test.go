@@ -57,7 +57,7 @@ func (h *hub) backUp(earlier []byte) (_ []byte, sent int) {
 	dir := h.TempDir()
 	must(0, errors.Join(os.WriteFile(dir+"/1.sst", rows, 0o600), os.WriteFile(dir+"/marker", nil, 0o600)))
 	var line, file bytes.Buffer
-	must(0, must(New(h.Ledger, config.Roster{}, dir, must(new(sealed.Lister).List(dir)))).Write(&line, has))
+	must(0, must(New(h.Ledger, config.Roster{}, dir, must(new(sealed.Lister).List(dir)), has)).Write(&line))
 	sent = line.Len()
 	must(Complete(&file, &line, archive))
 	return file.Bytes(), sent

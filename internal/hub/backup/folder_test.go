@@ -26,7 +26,7 @@ func (h *hub) backUpInto(dir string, share float64) (written int64, _ error) {
 		has = earlier.Sound()
 	}
 	var line bytes.Buffer
-	must(0, must(New(h.Ledger, config.Roster{}, "", nil)).Write(&line, has))
+	must(0, must(New(h.Ledger, config.Roster{}, "", nil, has)).Write(&line))
 	line.Truncate(int(share * float64(line.Len())))
 	members := func() (all []os.FileInfo) {
 		files, _ := os.ReadDir(filepath.Join(dir, ledger.SealedDir))

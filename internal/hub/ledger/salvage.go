@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 
+	"crest/internal/base/sealed"
 	"crest/internal/model/ranking"
 )
 
@@ -24,8 +27,8 @@ func isTombstone(packed []byte) bool {
 }
 
 // Backup is Copy, but it leaves out what is damaged in volumes that no other hub has, and at a lone hub in past steps.
-// A hub gives none while it is fetching volumes.
-func (l *Ledger) Backup() (*Copy, error) {
+// It lists a damaged volume as it was if the asker has a sound file of it. A hub gives none while it is fetching other volumes.
+func (l *Ledger) Backup(askerHas []sealed.Hash) (*Copy, error) {
 	l.sealing.Lock()
 	defer l.sealing.Unlock()
 	c, err := l.Copy()
@@ -37,6 +40,9 @@ func (l *Ledger) Backup() (*Copy, error) {
 	}
 	c.header.Volumes = slices.Clone(c.header.Volumes)
 	for _, i := range l.disk.shelf.lacks() {
+		if slices.Contains(askerHas, c.header.Volumes[i].Hash) {
+			continue
+		}
 		if err := l.disk.shelf.lack(i); errors.Is(err, ranking.ErrFetching) {
 			return nil, err
 		}
@@ -50,6 +56,9 @@ func (l *Ledger) Backup() (*Copy, error) {
 // salvage writes a volume again, with a tombstone for each value that cannot be read.
 func (l *Ledger) salvage(i int) (Volume, error) {
 	m, s := l.view(), l.disk.shelf
+	if isOfAnEndedOperation := s.list()[i].End.Facts <= m.operations.last().N; isOfAnEndedOperation {
+		return s.copyDamaged(s.list()[i])
+	}
 	var digests []uint64
 	if listed, err := s.contentsOf(s.list()[i]); err == nil {
 		digests = listed.Digests
@@ -61,6 +70,16 @@ func (l *Ledger) salvage(i int) (Volume, error) {
 		}
 		return value, err
 	})
+}
+
+// copyDamaged keeps a volume's file as it now is, since only its own operation's ledger knows what it should hold.
+func (s *shelf) copyDamaged(v Volume) (_ Volume, err error) {
+	left, _ := os.ReadFile(s.folder.Path(v.File)) // What cannot be read is lost.
+	whole := make([]byte, v.Size)
+	copy(whole, left)
+	v.Lost++
+	v.File, err = s.folder.Write(func(w io.Writer) error { _, err := w.Write(whole); return err })
+	return v, err
 }
 
 // soundOrLost returns a value that a copy can hold, and whether it is a tombstone for new damage.

@@ -274,7 +274,7 @@ func TestALoneHubSalvagesADamagedVolumeForABackup(t *testing.T) {
 	must(0, os.WriteFile(path, damaged, 0o600))
 	_, _ = l.Step(1) // It meets the damage.
 	var backup bytes.Buffer
-	must(0, must(l.Backup()).Write(&backup))
+	must(0, must(l.Backup(nil)).Write(&backup))
 	found, dir := must(ledger.Survey(bytes.NewReader(backup.Bytes()))), t.TempDir()
 	must(0, os.CopyFS(filepath.Join(dir, ledger.SealedDir), os.DirFS(l.Sealed().Dir)))
 	restored := lt.Open(t, dir)

@@ -13,7 +13,7 @@ import (
 
 func TestTheSmallestBackupNamesItsDialect(t *testing.T) {
 	var sent, saved bytes.Buffer
-	must(0, must(backup.New(lt.Open(t, t.TempDir()), config.Roster{}, "", nil)).Write(&sent, nil))
+	must(0, must(backup.New(lt.Open(t, t.TempDir()), config.Roster{}, "", nil, nil)).Write(&sent))
 	must(backup.Complete(&saved, &sent, nil))
 	if got := must(ledger.Survey(must(backup.Open(bytes.NewReader(saved.Bytes()))).Copy())).Dialect; got != build.Dialect() {
 		t.Errorf("it names dialect %d", got)
