@@ -47,6 +47,7 @@ type gate struct {
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
+	arriving   arrivingSnapshot
 }
 
 // newGate brings the disk's term up to the witness, so that the hub follows no
@@ -132,11 +133,7 @@ func (g *gate) filter() {
 		case <-g.done:
 			return
 		case rpc := <-g.NetworkTransport.Consumer():
-			if request, ok := rpc.Command.(*raft.InstallSnapshotRequest); ok {
-				go g.receive(rpc, request.Size)
-			} else {
-				g.admit(rpc)
-			}
+			g.admit(rpc)
 		}
 	}
 }

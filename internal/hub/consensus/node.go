@@ -138,6 +138,7 @@ func New(o Options) *Node {
 	o.Ledger.MendFrom(n.othersValue)
 	valueAt.Serve(o.Network, n.ownValue)
 	n.shareVolumes()
+	n.receiveSnapshots()
 	n.answerRivals()
 	return n
 }

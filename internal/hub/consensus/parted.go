@@ -150,5 +150,9 @@ func (n *Node) recall(reach ledger.Reach) (struct{}, error) {
 	slog.Error("another hub held decisions that the cluster went on without, as after a hub is put back from an image")
 	err := n.Witness.NoteReach(reach)
 	n.recalls.Add(1)
+	// The other hub may have parted because it decides some old entry otherwise. It would do so again at each replay.
+	if err := n.makeSnapshotTheStart(); err != nil {
+		slog.Warn("cannot take a snapshot for the hub that has parted, so it replays the log", "error", err)
+	}
 	return struct{}{}, err
 }

@@ -7,9 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -19,40 +16,6 @@ import (
 
 // errDamagedSnapshot reaches the sender as text, so nothing is wrapped in it.
 var errDamagedSnapshot = errors.New("the snapshot is damaged")
-
-// receive passes a snapshot on to Raft once all of it is here, and sound. Raft would read it from the
-// network in the loop that also answers votes, and would store a damaged one before it found out.
-func (g *gate) receive(rpc raft.RPC, size int64) {
-	reply, err := g.spoolAndAdmit(rpc, size)
-	if err != nil {
-		_, _ = io.Copy(io.Discard, rpc.Reader) // the connection's next request follows it
-		reply.Error = err
-	}
-	rpc.RespChan <- reply
-}
-
-func (g *gate) spoolAndAdmit(rpc raft.RPC, size int64) (reply raft.RPCResponse, _ error) {
-	file, err := os.CreateTemp(filepath.Join(g.store.dir, RaftDir, "snapshots"), "arriving-*.tmp")
-	if err != nil {
-		return reply, err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if _, err := io.CopyN(file, rpc.Reader, size); err != nil {
-		return reply, err
-	}
-	if err := checkSnapshot(io.NewSectionReader(file, 0, size)); err != nil {
-		return reply, err
-	}
-	replies := make(chan raft.RPCResponse, 1)
-	g.admit(raft.RPC{Command: rpc.Command, Reader: io.NewSectionReader(file, 0, size), RespChan: replies})
-	select {
-	case reply = <-replies:
-		return reply, nil
-	case <-g.done:
-		return reply, raft.ErrRaftShutdown
-	}
-}
 
 func checkSnapshot(snapshot io.Reader) error {
 	_, rest, err := readProgress(snapshot)
@@ -72,41 +35,6 @@ func readProgress(snapshot io.Reader) (p progress, rest io.Reader, _ error) {
 	err := gob.NewDecoder(rest).Decode(&p)
 	return p, rest, err
 }
-
-// InstallSnapshot has a snapshot taken again if the follower finds it damaged.
-func (g *gate) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, request *raft.InstallSnapshotRequest, reply *raft.InstallSnapshotResponse, data io.Reader) error {
-	err := g.NetworkTransport.InstallSnapshot(id, to, request, reply, &sending{data, time.Now(), g.node, id})
-	if err != nil {
-		g.node.machine.keepsLogTo.Store(nil)
-	}
-	if err != nil && err.Error() == errDamagedSnapshot.Error() {
-		g.store.snapshots.askForAnother()
-	}
-	return err
-}
-
-// sending is a snapshot on its way. On a slow line it keeps the log from being compacted until the follower has had
-// as long again to take the entries after it. Without those it would need another snapshot, and so on for ever.
-type sending struct {
-	io.Reader
-	began time.Time
-	node  *Node
-	to    raft.ServerID
-}
-
-func (s *sending) Read(p []byte) (int, error) {
-	if took := time.Since(s.began); took > snapshotCheck {
-		s.node.machine.keepsLogTo.Store(new(time.Now().Add(max(took, leastHold))))
-	}
-	n, err := s.Reader.Read(p)
-	if spare := &s.node.Network.Spare; spare.IsScarce() && s.node.canWait(s.to) {
-		spare.Wait(context.Background(), n)
-	}
-	return n, err
-}
-
-// leastHold outlasts what a socket's buffer may hold of a snapshot on the slowest line.
-const leastHold = time.Minute
 
 // snapshotFiles are Raft's. By itself Raft would try a damaged one until its next is due.
 type snapshotFiles struct {
@@ -142,4 +70,16 @@ func (s snapshotFiles) replaceDamaged(ctx context.Context, r *raft.Raft) {
 		}
 		sleep.For(ctx, snapshotCheck)
 	}
+}
+
+// makeSnapshotTheStart has a hub that begins from nothing take a snapshot of now, and not replay the log.
+func (n *Node) makeSnapshotTheStart() error {
+	r, g := n.raft.Load(), n.gate.Load()
+	if r == nil {
+		return errCatchingUp
+	}
+	if err := r.Snapshot().Error(); err != nil {
+		return err
+	}
+	return g.store.DeleteRange(0, 1)
 }

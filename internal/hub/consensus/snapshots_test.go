@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -57,7 +58,8 @@ func sendSnapshot(leader, over, to running, size int64, content io.Reader) error
 		RPCHeader: headerOf(leader), SnapshotVersion: raft.SnapshotVersionMax, Term: leader.raft.Load().CurrentTerm(),
 		LastLogIndex: 1000, LastLogTerm: leader.raft.Load().CurrentTerm(), Configuration: raft.EncodeConfiguration(leader.members()), Size: size,
 	}
-	return over.gate.Load().NetworkTransport.InstallSnapshot(raft.ServerID(id), raft.ServerAddress(id), request, new(raft.InstallSnapshotResponse), content)
+	_, err := over.sendSnapshot(context.Background(), raft.ServerID(id), request, content)
+	return err
 }
 
 func TestASnapshotThatStopsArrivingHoldsUpNoElection(t *testing.T) {

@@ -152,15 +152,20 @@ func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byt
 		return nil, cmp.Or[error](json.Unmarshal(reply, &removed.Roster), removed)
 	}
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("hub %s: %s", id, bytes.TrimSpace(reply))
+		err = &Refusal{id, string(bytes.TrimSpace(reply))}
 	}
 	return reply, err
 }
 
+// Refusal is the error of a call that another hub has answered.
+type Refusal struct{ Hub, Reason string }
+
+func (r *Refusal) Error() string { return fmt.Sprintf("hub %s: %s", r.Hub, r.Reason) }
+
 // Method is a call between hubs, named by its path, with JSON both ways.
 type Method[Request, Reply any] string
 
-// Raw is a reply that travels as it is.
+// Raw is a request or a reply that travels as it is.
 type Raw []byte
 
 // Serve has this hub answer the method.
@@ -178,7 +183,10 @@ func (Method[Request, Reply]) handler(answer func(Request) (Reply, error)) http.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		var reply Reply
-		err := json.NewDecoder(r.Body).Decode(&request)
+		body, err := io.ReadAll(r.Body)
+		if err == nil {
+			err = decode(body, &request)
+		}
 		if err == nil {
 			reply, err = answer(request)
 		}
@@ -217,16 +225,27 @@ func (m Method[Request, Reply]) Call(ctx context.Context, n *Network, id string,
 
 // Await is Call for an answer that may take longer than Timeout.
 func (m Method[Request, Reply]) Await(ctx context.Context, n *Network, id string, request Request) (reply Reply, _ error) {
-	body, err := json.Marshal(request)
+	body, err := encode(request)
 	if err == nil {
 		body, err = n.post(ctx, id, string(m), body)
 	}
-	if err != nil {
-		return reply, err
+	if err == nil {
+		err = decode(body, &reply)
 	}
-	if raw, ok := any(Raw(body)).(Reply); ok {
+	return reply, err
+}
+
+func encode(v any) ([]byte, error) {
+	if raw, isRaw := v.(Raw); isRaw {
 		return raw, nil
 	}
-	err = json.Unmarshal(body, &reply)
-	return reply, err
+	return json.Marshal(v)
+}
+
+func decode(body []byte, into any) error {
+	if raw, isRaw := into.(*Raw); isRaw {
+		*raw = body
+		return nil
+	}
+	return json.Unmarshal(body, into)
 }

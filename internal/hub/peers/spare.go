@@ -58,7 +58,7 @@ func (s *Spare) Share(l Line) {
 	paced, half := rate.Inf, rate.Inf
 	if l.Kbps > 0 {
 		paced = rate.Limit(l.Kbps * 1000 / 8 * pacedShare)
-		half = rate.Limit(max(l.Kbps*1000/8/2, slowestRate*4/5)) // Below that, Raft would give up on a snapshot.
+		half = rate.Limit(max(l.Kbps*1000/8/2, slowestRate*4/5)) // Below that, a hub might never catch up.
 	}
 	s.line.Store(&sharedLine{l, rate.NewLimiter(paced, 2*pieceBytes), rate.NewLimiter(half, TurnBytes)})
 }

@@ -156,7 +156,7 @@ func (c *patientConn) allowFor(takes time.Duration) error {
 		return nil
 	}
 	c.deadline = c.deadline.Add(takes)
-	// A snapshot's deadline is for all of it, and may be hours away.
+	// A large batch's deadline is for all of it, and may be far away.
 	return errors.Join(c.Conn.SetReadDeadline(c.deadline), c.Conn.SetWriteDeadline(time.Now().Add(min(time.Until(c.deadline), takes+idleTimeout))))
 }
 
