@@ -9,7 +9,7 @@
 //   - The computation (`/v1/steps`): 7.
 //   - `held.cache`: 5.
 //   - A cloudlet's or mirror's folder: 6.
-//   - The ledger and backups: 7.
+//   - The ledger and backups: 8.
 //   - Calls in the ledger: 8.
 //   - The hubs' log, snapshot and witness; `cluster-history`: 2.
 //   - Budget file: 1.

@@ -52,7 +52,7 @@ import (
 const (
 	fileName = "ledger.db"
 	// Each format adds facts and fields to the one before, so the earlier ones are read as they are.
-	format = "7"
+	format = "8"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -84,7 +84,7 @@ var (
 )
 
 func readable(stored string) bool {
-	return slices.Contains([]string{"1", "2", "3", "4", "5", "6", format}, stored)
+	return slices.Contains([]string{"1", "2", "3", "4", "5", "6", "7", format}, stored)
 }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.

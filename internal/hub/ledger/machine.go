@@ -26,7 +26,7 @@ var (
 	errUnreadableStep = errors.New("the ledger was given a step that does not follow from its last")
 )
 
-// command is one change to the ledger. Beside the first six, exactly one field is set.
+// command is one change to the ledger. Beside the first seven, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
@@ -38,6 +38,9 @@ type command struct {
 	Warrant access.Warrant `json:"warrant,omitempty"`
 	// In is the operation that it is meant for.
 	In operation.ID `json:"in,omitempty"`
+	// Dialect is that of the release which proposed it, or 0 for one before the fourth. An entry of the hubs' log
+	// must get the same verdict from every later release, so a changed rule applies only from some Dialect on.
+	Dialect byte `json:"dialect,omitempty"`
 
 	// isGrave means that the Calls go ahead of others.
 	isGrave bool
@@ -288,13 +291,13 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.Format6Step != nil:
 		return m.decideFormat6Step(c.Format6Step)
 	case c.Regain != nil:
-		return m.decideRegained(*c.Regain), nil
+		return m.decideRegained(*c.Regain, c.Dialect), nil
 	case c.Rule != nil:
 		return m.decideRuling(*c.Rule)
 	case c.SetRules != nil:
 		return m.decideRules(*c.SetRules)
 	case c.AcceptLoss != nil:
-		return m.decideLoss(*c.AcceptLoss)
+		return m.decideLoss(*c.AcceptLoss, m.isOfFormat6(c))
 	case c.Revoke != nil:
 		return m.decideRevocation(*c.Revoke)
 	case c.Reincarnate != nil:

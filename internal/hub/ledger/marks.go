@@ -66,12 +66,13 @@ func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 	return marks
 }
 
-func (m *memory) decideLoss(loss Loss) (effect, error) {
+// decideLoss takes an acceptance for an old one if the cloudlet counts unharmed. The releases up to format 6 did not.
+func (m *memory) decideLoss(loss Loss, isOfFormat6 bool) (effect, error) {
 	if err := checkAuthor(loss.By); err != nil {
 		return effect{}, err
 	}
 	mark, ok := m.marks[loss.Cloudlet]
-	if !ok || mark.Accepted || m.countsUnharmed(loss.Cloudlet) {
+	if !ok || mark.Accepted || m.countsUnharmed(loss.Cloudlet) && !isOfFormat6 {
 		for _, earlier := range slices.Backward(m.losses) {
 			if earlier.Cloudlet == loss.Cloudlet {
 				return effect{fact: fact{Loss: &earlier}, repeated: true}, nil

@@ -81,3 +81,16 @@ func TestNewsOfARefusedLogEndsNeitherAForfeitNorAnAcceptance(t *testing.T) {
 		t.Errorf("after the acceptance, the mark is %+v", hubLedger.Marks()["p1"])
 	}
 }
+
+// The releases of format 6 recorded such an acceptance, so a hub that replays their log must record it too.
+func TestAnAcceptanceThatCameAgainUnderFormat6KeepsItsVerdict(t *testing.T) {
+	p := newPair(t, t.TempDir(), t.TempDir())
+	for i, want := range []int{1, 2, 2} {
+		p.format6 = i < 2
+		lt.Commit(t, p.leader, lt.Next(p.leader, int64(10+i)))
+		must(p.leader.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "ops"}))
+		if got := len(p.follower.Losses()); got != want {
+			t.Errorf("after acceptance %d the ledger has %d, not %d", i+1, got, want)
+		}
+	}
+}

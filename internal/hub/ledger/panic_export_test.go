@@ -7,12 +7,16 @@ func DropCatalog(l *Ledger, packed []byte) []byte {
 	return asFormat6(l, packed, func(c *format6Step) { c.State, c.Snapshot = &step.State{}, &step.Snapshot{} })
 }
 
-// AsFormat6 returns a step that l is proposing as format 6 would have sent it.
+// AsFormat6 returns a step or an acceptance that l is proposing as format 6 would have sent it.
 func AsFormat6(l *Ledger, packed []byte) []byte { return asFormat6(l, packed, func(*format6Step) {}) }
 
 func asFormat6(l *Ledger, packed []byte, change func(*format6Step)) []byte {
 	c, err := commandIn(packed)
-	if err != nil || c.Step == nil {
+	if err != nil || c.Step == nil && c.AcceptLoss == nil {
+		return packed
+	}
+	if c.Dialect = 0; c.Step == nil {
+		packed, _ = pack(c)
 		return packed
 	}
 	own, _ := l.tickets.Load(c.Ticket)

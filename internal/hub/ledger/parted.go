@@ -3,11 +3,11 @@ package ledger
 import (
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,41 +47,13 @@ func linkAll(from, to string) error {
 	return errors.Join(err, durable.Sync(to))
 }
 
-// Regain submits again each decision that a ledger recorded after it parted from this one, and returns how many there are.
-// It can be repeated, at any hub, since none is taken twice. Revocations, enrolments and retirements come back with the Reach.
-func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
-	return l.RegainWith(parted, Trust{})
-}
-
-// RegainWith is Regain for a ledger that may be in other hands.
-func (l *Ledger) RegainWith(parted *Ledger, trust Trust) (decisions int, _ error) {
-	p := &parting{lost: parted, kept: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
-	if parted.Operation().ID != l.Operation().ID {
-		slog.Warn("the decisions of a ledger that was set aside are of another operation, and stay there", "operation", parted.Operation().Title())
-		return 0, nil
-	}
-	shared, err := p.findFork()
-	if err != nil {
-		return 0, err
-	}
-	err = parted.disk.eachFact(shared, parted.view().facts, func(_ uint64, f fact) error {
-		d, err := p.decisionOf(f)
-		if err == nil {
-			d, err = trust.limit(d, f)
-		}
-		if err == nil && d != nil {
-			decisions++
-			_, err = l.submit(command{Regain: d})
-		}
-		return err
-	})
-	return decisions, err
-}
-
 // parting puts the decisions of a lost ledger into the terms of the one that was kept. After the
 // fork, each has given out the same numbers for rulings, announcements and events.
 type parting struct {
+	// lost and kept hold the same operation. kept is nil if the hubs have no record of it.
 	lost, kept *Ledger
+	// running is the ledger that takes the decisions. It is kept, unless that operation has ended or never began there.
+	running *Ledger
 	// sharedSteps and lastChange are how far both had come at the fork. No event that was ranked by then is above lastEvent.
 	sharedSteps int
 	lastChange  uint64
@@ -97,6 +69,9 @@ type parting struct {
 
 // findFork returns how many facts the ledgers share.
 func (p *parting) findFork() (shared uint64, _ error) {
+	if p.kept == nil {
+		return p.lost.view().operations.last().N, nil
+	}
 	lost, kept := p.lost.view(), p.kept.view()
 	if began := lost.operations.last().N; lost.lineageAtBeginning() != kept.lineageAtBeginning() { // Each has begun the operation by itself.
 		return began, p.kept.disk.eachLastingFact(p.kept.disk.shelf.list(), kept.facts, func(_ uint64, f fact) {
@@ -184,10 +159,21 @@ func numberOf(event string) catalog.ID {
 // decisionOf returns nil for a fact that is no decision to bring back. It must see the facts in order.
 func (p *parting) decisionOf(f fact) (*lostDecision, error) {
 	d := &lostDecision{ID: f.decisionID()}
+	isAboutAnEvent := f.Handled != nil || f.Ruled != nil && !isAboutTheMap(f.Ruled.Ruling)
 	switch {
 	case f.Published != nil:
 		p.lostSteps = append(p.lostSteps, f.Published)
 		return nil, nil
+	case isAboutAnEvent && p.isPurged():
+		return nil, nil
+	case isAboutAnEvent && p.kept != p.running:
+		d.Refused = describeElsewhere(f)
+	case f.Operations != nil && len(f.Operations.Purged) > 0:
+		purged := f.Operations.Purged[0].Purged
+		d.Refused = &Dropped{What: "purge of an operation", By: purged.By, At: time.UnixMilli(purged.At).UTC(), Why: errNotRepeated.Error()}
+		if p.running.Operations().Covers(f.Operations.Purged) {
+			return nil, nil
+		}
 	case f.Ruled != nil:
 		return d, p.translate(*f.Ruled, d)
 	case f.Handled != nil:
@@ -205,10 +191,10 @@ func (p *parting) decisionOf(f fact) (*lostDecision, error) {
 		d.Token = &tokenCommand{Token: *f.Token}
 	case f.Calls != 0:
 		entry, err := p.lost.CallEntry(f.Calls)
-		if err != nil || entry.Decision == nil { // The cloudlets send their messages again.
+		if err != nil || entry.Decision == nil || !p.takesCalls() {
 			return nil, err
 		}
-		d.Calls = p.kept.callDecisionAgain(entry)
+		d.Calls = p.running.callDecisionAgain(entry)
 	default:
 		return nil, nil
 	}

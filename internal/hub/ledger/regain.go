@@ -52,6 +52,7 @@ var (
 	errOverridden = errors.New("a later decision on the same thing stands")
 	errUnmatched  = errors.New("the hubs now have no event that is surely the same, and that ID may be another's")
 	errFormerHub  = errors.New("only a former hub has it, whose key may be in other hands")
+	errElsewhere  = errors.New("it was made in an operation that the hubs do not run")
 	errUnfit      = errors.New("it no longer fits what the hubs hold")
 )
 
@@ -115,11 +116,11 @@ func (l *Ledger) callDecisionAgain(lost *call.Entry) *call.Entry {
 }
 
 // decideRegained settles a lost decision for good: it takes effect, is so already, or is Dropped.
-func (m *memory) decideRegained(d lostDecision) effect {
+func (m *memory) decideRegained(d lostDecision, dialect byte) effect {
 	if _, settled := m.decisions.settled[d.ID]; settled {
 		return effect{repeated: true}
 	}
-	e, err := m.decideInItsTime(d)
+	e, err := m.decideInItsTime(d, dialect)
 	if err != nil {
 		dropped := *cmp.Or(d.Refused, new(d.command().describe()))
 		dropped.Why, dropped.Epoch = err.Error(), m.firstOpenEpoch()
@@ -131,11 +132,14 @@ func (m *memory) decideRegained(d lostDecision) effect {
 	return e
 }
 
-func (m *memory) decideInItsTime(d lostDecision) (effect, error) {
+func (m *memory) decideInItsTime(d lostDecision, dialect byte) (effect, error) {
 	c, needed, err := d.command(), true, error(nil)
+	if c.Dialect = dialect; dialect > 0 { // Earlier releases meant every lost decision for the first operation.
+		c.In = m.operations.held
+	}
 	switch {
 	case d.Refused != nil:
-		err = errFormerHub
+		err = errors.New(cmp.Or(d.Refused.Why, errFormerHub.Error()))
 	case c.Rule != nil:
 		c.Rule, err = m.standingRuling(d)
 		needed = c.Rule != nil

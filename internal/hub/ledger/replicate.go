@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	fastjson "github.com/segmentio/encoding/json"
 
+	"crest/internal/base/build"
 	"crest/internal/base/wire"
 	"crest/internal/hub/commit"
 )
@@ -39,7 +40,8 @@ func (l *Ledger) Replicate(log Log) { l.log = log }
 
 // submit carries out a command, at every hub.
 func (l *Ledger) submit(c command) (e effect, err error) {
-	if c.Decided, c.Warrant, c.In = c.isDecision(), l.warrant, l.view().operations.held; l.log != nil {
+	c.Decided, c.Warrant, c.In, c.Dialect = c.isDecision(), l.warrant, l.view().operations.held, build.Dialect()
+	if l.log != nil {
 		return l.replicate(c)
 	}
 	// A lone hub's disk takes one command at a time, whatever its size.

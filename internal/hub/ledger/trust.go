@@ -27,6 +27,8 @@ func (t Trust) limit(d *lostDecision, f fact) (*lostDecision, error) {
 	case d == nil && isRemoved:
 		refused = describeAccess(f)
 	case d == nil:
+	case d.Refused != nil:
+		return d, nil
 	case d.Calls != nil && isRemoved:
 		return nil, t.onlyCalls(d.Calls.Decision)
 	case isRemoved || t.grantsNoToken && d.Token != nil:

@@ -44,3 +44,8 @@ func (m *memory) decideFormat6Step(c *format6Step) (effect, error) {
 	}
 	return e, err
 }
+
+// isOfFormat6 reports whether a command is from a release up to format 6. Neither those nor the next named their dialect, so the last step tells.
+func (m *memory) isOfFormat6(c command) bool {
+	return c.Dialect == 0 && len(m.published) > 0 && m.published[len(m.published)-1].Storage == Storage{}
+}

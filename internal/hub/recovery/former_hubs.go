@@ -158,6 +158,7 @@ func (s *Service) inherit(ctx context.Context, former config.Member, copied []by
 	}
 	err = theirs.Load(bytes.NewReader(copied))
 	reach := theirs.Reach()
+	reach.Operations = nil // A cloudlet that has followed one of theirs says so itself. Any other must not end the running one.
 	if err := errors.Join(err, theirs.Close()); err != nil {
 		return err
 	}

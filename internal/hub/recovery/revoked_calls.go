@@ -96,16 +96,9 @@ func callsFrom(ctx context.Context, l *ledger.Ledger, cloudlet string) (quotes [
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		for _, q := range entry.Quotes {
+		for _, q := range entry.Messages() {
 			if q.Producer == cloudlet {
 				quotes = append(quotes, q)
-			}
-		}
-		for _, d := range entry.Deliveries {
-			for _, c := range d.Calls {
-				if d.Producer == cloudlet && c.Key == call.KeyOf(c.Origin) {
-					quotes = append(quotes, call.QuoteOf(cloudlet, c))
-				}
 			}
 		}
 	}

@@ -1,0 +1,153 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/hub/ledger"
+	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// sides is two ledgers that can begin operations, together or apart.
+type sides struct {
+	t       *testing.T
+	dirs    [2]string
+	ledgers [2]*ledger.Ledger
+	// reached are the sides that the next entry comes to.
+	reached []int
+	index   uint64
+	epoch   int64
+}
+
+const lostSide, keptSide = 0, 1
+
+func (s *sides) Append(entry []byte, _ bool) error {
+	s.index++
+	for _, i := range s.reached {
+		if err := s.ledgers[i].Apply(s.index, entry); err != nil && !errors.Is(err, ledger.ErrNextOperation) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sides) open(i int) {
+	s.ledgers[i] = lt.Open(s.t, s.dirs[i])
+	s.ledgers[i].Replicate(s)
+}
+
+// on has the next commands reach some sides, and returns the first.
+func (s *sides) on(reached ...int) *ledger.Ledger {
+	s.reached = reached
+	return s.ledgers[reached[0]]
+}
+
+func (s *sides) rank(reached ...int) {
+	s.epoch++
+	lt.Commit(s.t, s.on(reached...), lt.Next(s.on(reached...), s.epoch, "a"))
+}
+
+func (s *sides) begin(isDrill bool, reached ...int) {
+	s.epoch++
+	l, id := s.on(reached...), operation.ID(lt.During(s.epoch).UnixMilli())
+	must(0, l.Begin(ledger.Beginning{Operation: operation.Operation{ID: id, Name: fmt.Sprint("o", s.epoch), Drill: isDrill, By: "Ana"}, CallsSeen: l.CallEntries()}))
+	for _, i := range reached {
+		must(0, s.ledgers[i].Close())
+		s.open(i)
+	}
+	s.rank(reached...)
+}
+
+// traces lists the notes on calls, the messages and the titles that a ledger holds, and the authors of what it has dropped.
+func traces(l *ledger.Ledger) (held, dropped []string) {
+	now, _ := l.NewestRules()
+	for _, r := range now.InForce() {
+		held = append(held, r.Name)
+	}
+	for n := range l.CallEntries() {
+		entry := must(l.CallEntry(n + 1))
+		if entry.Decision != nil {
+			held = append(held, entry.Decision.Note)
+		}
+		for _, q := range entry.Messages() {
+			held = append(held, q.Text)
+		}
+	}
+	for _, d := range l.Dropped() {
+		dropped = append(dropped, d.By)
+	}
+	return held, dropped
+}
+
+// Whichever side has begun operations, and whenever: a real plea and a decision on it come back, a ruling
+// on an event comes back or is listed, nothing of a drill enters another operation, and the running one goes on.
+func TestNothingOfAPartedLedgerIsDroppedUnlistedAcrossOperations(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(rt *rapid.T) {
+		s := &sides{t: t, dirs: [2]string{t.TempDir(), t.TempDir()}, epoch: lt.Epoch}
+		s.open(lostSide)
+		s.open(keptSide)
+		defer func() { s.ledgers[lostSide].Close(); s.ledgers[keptSide].Close() }()
+		s.rank(lostSide, keptSide)
+		if rapid.Bool().Draw(rt, "in a second operation") {
+			s.begin(rapid.Bool().Draw(rt, "a drill"), lostSide, keptSide)
+		}
+		type made struct {
+			kind, name string
+			in         operation.Operation
+		}
+		var all []made
+		for i, kind := range rapid.SliceOfN(rapid.SampledFrom([]string{"plea", "note", "title", "start", "drill"}), 1, 4).Draw(rt, "lost") {
+			l, name, at := s.on(lostSide), fmt.Sprint(kind, i), lt.During(s.epoch)
+			switch all = append(all, made{kind, name, l.Operation()}); kind {
+			case "plea":
+				origin := report.OriginID{Producer: "p0", Boot: 1, Counter: uint64(i + 1)}
+				plea := call.Call{Key: call.KeyOf(origin), Origin: origin, Seq: uint64(i + 1), Text: name, Received: at}
+				must(l.AddCalls(&call.Entry{At: at, Deliveries: []call.Delivery{{Producer: "p0", Batch: call.Batch{Calls: []call.Call{plea}}}}}))
+			case "note":
+				must(l.AddCalls(&call.Entry{At: at, Decision: &call.Decision{Effect: call.Effect{Key: uint64(i + 1)}, By: name, Note: name}}))
+			case "title":
+				_, _, err := l.Rule(rules.Ruling{By: name, Action: rules.Rename, Events: []string{"E-1"}, Name: name}, "", at)
+				must(0, err)
+			default:
+				s.begin(kind == "drill", lostSide)
+			}
+		}
+		if rapid.Bool().Draw(rt, "the kept side begins one") {
+			s.begin(false, keptSide)
+		}
+		running := s.on(keptSide).Operation()
+		for range 2 {
+			must(s.on(keptSide).Regain(s.ledgers[lostSide]))
+		}
+		held, dropped := traces(s.ledgers[keptSide])
+		starts := 0
+		for _, m := range all {
+			isHeld, isListed, isElsewhere := slices.Contains(held, m.name), slices.Contains(dropped, m.name), m.in.ID != running.ID
+			switch m.kind {
+			case "plea", "note":
+				if isHeld == (m.in.Drill && isElsewhere) || isListed {
+					rt.Errorf("%+v is held: %t, and listed: %t", m, isHeld, isListed)
+				}
+			case "title":
+				if isHeld == isElsewhere || isListed != isElsewhere {
+					rt.Errorf("%+v is held: %t, and listed: %t", m, isHeld, isListed)
+				}
+			default:
+				starts++
+			}
+		}
+		if listed := strings.Count(strings.Join(dropped, " "), "Ana"); listed != starts || s.ledgers[keptSide].Operations().Running().ID != running.ID {
+			rt.Errorf("%d of %d starts are listed, and the operations are %+v", listed, starts, s.ledgers[keptSide].Operations())
+		}
+	})
+}
