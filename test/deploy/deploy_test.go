@@ -52,7 +52,7 @@ func TestDeployments(t *testing.T) {
 		for _, from := range []string{"disk", "backup"} {
 			run(fmt.Sprint(hubs, " hubs of e62e221 from ", from), func(r *rig) { r.upgradeRelease(fmt.Sprint(hubs), from == "backup") })
 			run(fmt.Sprint(hubs, " hubs of 62bce8a from ", from), func(r *rig) { r.upgradeWithCalls(fmt.Sprint(hubs), from == "backup") })
-			for _, commit := range []string{"068a042", "2a105fa", "2664c3bb"} {
+			for _, commit := range []string{"068a042", "2a105fa", "2664c3bb", "21001be6"} {
 				run(fmt.Sprint(hubs, " hubs of ", commit, " from ", from), func(r *rig) { r.upgradeWithDecisions(commit, fmt.Sprint(hubs), from == "backup") })
 			}
 			for _, archive := range archives {
