@@ -113,9 +113,9 @@ func (r *rig) inventPast(epochs int) past {
 			r.must(err)
 			defer checkpoint.Remove()
 		}
-		draft, err := backup.New(book, config.Roster{}, checkpoint.Dir, checkpoint.Files)
+		draft, err := backup.New(book, config.Roster{}, checkpoint.Dir, checkpoint.Files, has)
 		r.must(err)
-		sent, err := sealed.Measure(to, func(w io.Writer) error { return draft.Write(w, has) })
+		sent, err := sealed.Measure(to, draft.Write)
 		if r.must(err); withRows {
 			for _, file := range slices.AppendSeq(draft.Volumes, maps.Values(draft.Calls)) {
 				has = append(has, file.Hash)
