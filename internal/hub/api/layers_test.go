@@ -53,11 +53,10 @@ func TestAWebhookHasNewsBeforeTheAPIIsMade(t *testing.T) {
 	grave.Plight, mild.Plight = plight.Plight{Signs: plight.Trapped}, plight.Plight{}
 	mild.Place = "7 Oak Avenue"
 	made.Call("p0", grave, mild)
-	for counts, _ := made.Calls.Counts(); counts.Open < 2; counts, _ = made.Calls.Counts() {
-		time.Sleep(time.Millisecond) // They are sorted in the background.
+	if err := made.Calls.CatchUp(t.Context(), time.Minute); err != nil {
+		t.Fatal(err)
 	}
-	items, isWhole := api.NewPusher(made.Options).NewsFor(access.Holder{Role: access.Feed})()
-	if len(items) != 1 || !isWhole {
-		t.Errorf("the news is %v, and whole: %t", items, isWhole)
+	if news := api.NewPusher(made.Options).NewsFor(access.Holder{Role: access.Feed})(t.Context()); len(news.Items) != 1 || news.Lacking != nil {
+		t.Errorf("the news is %v", news)
 	}
 }

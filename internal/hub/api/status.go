@@ -102,10 +102,14 @@ func (s *server) getStatus(r *http.Request) (any, error) {
 }
 
 func (s *server) troubles() []health.Trouble {
-	if s.Troubles == nil {
-		return []health.Trouble{}
+	all := []health.Trouble{}
+	if s.Troubles != nil {
+		all = append(all, s.Troubles()...)
 	}
-	return append([]health.Trouble{}, s.Troubles()...)
+	if !s.Provisional {
+		all = append(all, s.failingWebhooks()...)
+	}
+	return all
 }
 
 func (s *server) damage() string {

@@ -2,15 +2,23 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
 	"encoding/json"
-	"math"
+	"errors"
+	"log/slog"
 	"slices"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/base/contain"
 	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/webhook"
 	"crest/internal/model/push"
 	"crest/internal/model/ranking"
+	"crest/internal/model/scene"
 )
 
 // graveUrgency is that of someone who is hurt. A plea with no sign reaches it by waiting.
@@ -29,48 +37,75 @@ func NewPusher(o Options) *webhook.Pusher {
 func (s *server) newsFor(reader access.Holder) webhook.News {
 	var read *ranking.Ranking
 	var ranked []push.Item
-	return func() ([]push.Item, bool) {
+	return func(ctx context.Context) push.News {
+		news := s.graveScenes(ctx, reader)
 		if latest := s.Ledger.Latest(); latest != read {
 			read, ranked = latest, slices.Concat(s.darkDistricts(latest, reader), s.leaders(latest, reader))
 		}
-		scenes, isWhole := s.graveScenes(reader)
-		return append(scenes, ranked...), isWhole
+		news.Items = append(news.Items, ranked...)
+		return news
 	}
 }
 
-// itemOf takes a describe that gives nil for what has just ended.
-func itemOf(t push.Type, describe func() any, ids ...string) push.Item {
-	item := push.Item{Type: t, Describe: func() (text json.RawMessage) {
-		if data := describe(); data != nil {
-			text, _ = json.Marshal(data) // The API's own types always encode.
-		}
-		return text
-	}}
-	for _, id := range ids {
-		item.Keys = append(item.Keys, t.Key(id))
-	}
-	return item
+func itemOf(t push.Type, id string, data any) push.Item {
+	return push.Item{Type: t, Keys: []string{t.Key(id)}, Describe: func() json.RawMessage { return pushData(data) }}
 }
 
-// graveScenes returns those that nobody has.
-func (s *server) graveScenes(reader access.Holder) (items []push.Item, isWhole bool) {
-	page, err := s.Calls.Scenes(calls.SceneQuery{Show: calls.Unowned, Districts: reader.Districts, Now: s.Now(), Limit: math.MaxInt32})
-	for _, found := range page.Scenes {
-		if found.RankAt(page.Now).Urgency < graveUrgency {
-			continue
-		}
-		var ids []string
-		for _, m := range found.Members {
-			ids = append(ids, m.ID)
-		}
-		items = append(items, itemOf(push.GraveScene, func() any {
-			if shown, err := s.showScene(found, reader, page.Now, 0); err == nil && shown != nil {
-				return shown
+func pushData(data any) json.RawMessage {
+	text, _ := json.Marshal(data) // The API's own types always encode.
+	return text
+}
+
+// graveScenes returns those that want a team.
+func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news push.News) {
+	wanting, err := s.Calls.Wanting(ctx, reader.Districts, graveUrgency, s.Now())
+	if err != nil || wanting.Partial {
+		news.Lacking = []push.Type{push.GraveScene}
+	}
+	news.Items = make([]push.Item, len(wanting.Scenes))
+	for i, one := range wanting.Scenes {
+		item := push.Item{Type: push.GraveScene, Urgency: one.RankAt(wanting.Now).Urgency}
+		item.Describe = func() json.RawMessage { return s.describeScene(one, reader, wanting.Now) }
+		for _, m := range one.Members {
+			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m)))
+			item.Keys = append(item.Keys, key)
+			if m.Return.After != 0 {
+				item.Returned = append(item.Returned, key)
 			}
-			return nil
-		}, ids...))
+		}
+		news.Items[i] = item
 	}
-	return items, err == nil && !page.Partial
+	return news
+}
+
+// standingOf changes when a call comes back, or when a team would be sent elsewhere for it. The ledger keeps it, so it must be the same in every release.
+func standingOf(m *scene.Member, to scene.Destination) uint64 {
+	text := make([]byte, 0, 64)
+	for _, n := range []uint64{
+		m.Return.After, to.House, to.Building, uint64(to.Qualifiers[0]), uint64(to.Qualifiers[1]), uint64(to.Qualifiers[2]), uint64(to.Block.Lat), uint64(to.Block.Lon),
+	} {
+		text = binary.BigEndian.AppendUint64(text, n)
+	}
+	return xxhash.Sum64(text)
+}
+
+// describeScene returns nil for one that has changed. One that cannot be described holds up no other.
+func (s *server) describeScene(one *scene.Scene, reader access.Holder, now time.Time) (data json.RawMessage) {
+	err := contain.Run(func() error {
+		found, err := s.Calls.AsListed(one)
+		if err != nil {
+			return err
+		}
+		shown, err := s.showScene(found, reader, now, 0)
+		if shown != nil && err == nil {
+			data = pushData(shown)
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, calls.ErrNoScene) {
+		slog.Warn("cannot describe a scene for a webhook; it is tried again", "scene", one.ID(), "error", err)
+	}
+	return data
 }
 
 // darkDistricts returns those of whose cloudlets a ranking counts none.
@@ -92,7 +127,7 @@ func (s *server) darkDistricts(latest *ranking.Ranking, reader access.Holder) (i
 	for _, d := range newest.Districts.All() {
 		if lacking := missing[d.ID]; lacking != nil && reader.Districts.Cover(d.ID) {
 			data := map[string]any{"id": d.ID, "name": d.Name, "epoch": latest.Epoch, "missing": lacking}
-			items = append(items, itemOf(push.DarkDistrict, func() any { return data }, d.ID))
+			items = append(items, itemOf(push.DarkDistrict, d.ID, data))
 		}
 	}
 	return items
@@ -117,7 +152,7 @@ func (s *server) leaders(latest *ranking.Ranking, reader access.Holder) (items [
 				Epoch    int64 `json:"epoch"`
 				Complete bool  `json:"complete"`
 			}{e, r.Epoch, r.Complete}
-			items = append(items, itemOf(push.NewLeader, func() any { return data }, e.ID))
+			items = append(items, itemOf(push.NewLeader, e.ID, data))
 		}
 	}
 	return items

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
 	"crest/internal/hub/access"
+	"crest/internal/model/health"
 )
 
 const mostWebhooks, mostURLBytes = 32, 2000
@@ -19,7 +21,7 @@ func (s *server) webhookTokens() []access.Token {
 }
 
 func (s *server) showWebhook(t access.Token) access.WebhookStatus {
-	q := s.Ledger.Pushes(t.Hash)
+	q := s.Ledger.Sending(t.Hash)
 	shown := access.WebhookStatus{Holder: t.Holder, Created: t.Created, Waiting: len(q.Waiting), Delivered: q.Delivered, Expired: q.Expired, Failure: q.Failure}
 	if to, err := url.Parse(t.Webhook.URL); err == nil {
 		shown.URL = to.Redacted()
@@ -28,6 +30,21 @@ func (s *server) showWebhook(t access.Token) access.WebhookStatus {
 		shown.WaitingSince = q.Waiting[0].At
 	}
 	return shown
+}
+
+// failingWebhooks leaves out the cause, since any reader sees a trouble.
+func (s *server) failingWebhooks() (troubles []health.Trouble) {
+	for _, t := range s.webhookTokens() {
+		switch q := s.Ledger.Sending(t.Hash); {
+		case q.IsGone:
+			troubles = append(troubles, health.WebhookFailing.At(s.Hub, fmt.Sprintf(
+				"The receiver of the webhook %q has answered 410 Gone, so it is sent nothing more. Remove the webhook, and add it again if it is still wanted.", t.Name)))
+		case q.Failure != "":
+			troubles = append(troubles, health.WebhookFailing.At(s.Hub, fmt.Sprintf(
+				"The receiver of the webhook %q fails, so it may not know of grave scenes. `crest webhook list` says why.", t.Name)))
+		}
+	}
+	return troubles
 }
 
 func (s *server) getWebhooks(w http.ResponseWriter, _ *http.Request) error {

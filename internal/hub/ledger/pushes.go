@@ -25,6 +25,13 @@ func (l *Ledger) Pushes(hash string) push.Queue {
 	return q.Clone()
 }
 
+// Sending is Pushes without what the webhook has been told, which may be much.
+func (l *Ledger) Sending(hash string) push.Sending {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem.pushes[hash].Sending.Clone()
+}
+
 // ChangePushes commits a change to that queue. It does nothing once the token is revoked.
 func (l *Ledger) ChangePushes(hash string, c push.Change) error {
 	_, err := l.submit(command{Push: &pushFact{hash, c}})

@@ -2,7 +2,6 @@ package webhook
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -11,11 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -24,15 +22,18 @@ import (
 )
 
 const (
-	firstPause, longestPause = time.Second, 30 * time.Second
-	// A pass is cut short after this long, so that a new grave scene does not wait behind a backlog.
-	longestPass = 2 * time.Second
+	// A lane begins its next attempt when the last has ended, or has taken this long. So a receiver mostly gets one push at a time.
+	overtakenAfter = 2 * time.Second
+	// A lane of retries rests after each failure, so that a long queue does not hammer a receiver that is down.
+	retryRest = 100 * time.Millisecond
+	// longestRetryAfter keeps a receiver's mistake from silencing it for days.
+	longestRetryAfter = time.Hour
 )
 
 // newClient follows no redirection, which would turn the push into a GET, or take it to a host that no admin has named.
 func newClient() *http.Client {
 	return &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute}, Timeout: 10 * time.Second,
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 2 * len(push.Types)}, Timeout: 10 * time.Second,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
@@ -46,71 +47,55 @@ type message struct {
 	Data      json.RawMessage `json:"data"`
 }
 
-// statusError is a reply other than 2xx.
-type statusError int
-
-func (s statusError) Error() string {
-	return fmt.Sprintf("the receiver answered %d %s", int(s), http.StatusText(int(s)))
+// refusal is a reply other than 2xx.
+type refusal struct {
+	status     int
+	retryAfter time.Duration
 }
 
-// mayBeOfOnePush is false if the receiver says that it can take nothing now.
-func (s statusError) mayBeOfOnePush() bool {
-	return s < http.StatusBadGateway && s != http.StatusTooManyRequests && s != http.StatusRequestTimeout
+func (r refusal) Error() string {
+	return fmt.Sprintf("the receiver answered %d %s", r.status, http.StatusText(r.status))
 }
 
-// empty sends a webhook's queue. A push that was sent and not yet noted is sent again by the next leader.
-func (p *Pusher) empty(ctx context.Context, t access.Token, filled <-chan struct{}) {
-	refusals, pause := map[string]int{}, firstPause
+// retryAfter reads that header, which has seconds or a date. It is 0 if there is neither.
+func retryAfter(h http.Header) time.Duration {
+	said := h.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(said, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, longestRetryAfter)
+	} else if at, err := http.ParseTime(said); err == nil {
+		return min(max(time.Until(at), 0), longestRetryAfter)
+	}
+	return 0
+}
+
+// empty sends one lane's pushes.
+func (p *Pusher) empty(ctx context.Context, to *access.Webhook, out *outbox, in lane) {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
 	for ctx.Err() == nil {
-		q := p.Ledger.Pushes(t.Hash)
-		if len(q.Waiting) == 0 {
-			clear(refusals)
-			select {
-			case <-filled:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		change, err := p.pass(ctx, t, q.Waiting, refusals)
-		if isFailing := err != nil; isFailing && q.Failure == "" && ctx.Err() == nil {
-			slog.Warn("a webhook's receiver fails; its pushes wait", "webhook", t.Name, "error", err)
-			change.Failure = new(fmt.Sprintf("%.200s", err))
-		} else if !isFailing && q.Failure != "" {
-			change.Failure = new("")
-		}
-		if len(change.Delivered) > 0 {
-			pause = firstPause
-		}
-		if !p.commit(ctx, t, change) || err != nil {
-			sleep.For(ctx, pause)
-			pause = min(2*pause, longestPause)
-		}
-	}
-}
-
-// pass sends pushes until one fails, the most urgent first. Those that were refused go last, so that they hold up no other.
-func (p *Pusher) pass(ctx context.Context, t access.Token, waiting []push.Push, refusals map[string]int) (c push.Change, _ error) {
-	slices.SortStableFunc(waiting, func(a, b push.Push) int {
-		return cmp.Or(refusals[a.ID]-refusals[b.ID], slices.Index(push.Types, a.Type)-slices.Index(push.Types, b.Type))
-	})
-	began := time.Now()
-	for _, next := range waiting {
 		p.Ledger.AwaitRanking(ctx)
-		if err := p.send(ctx, t.Webhook, next); err != nil {
-			if status, ok := errors.AsType[statusError](err); ok && status.mayBeOfOnePush() {
-				refusals[next.ID]++
-			}
-			return c, err
+		next, wait, over := out.next(in, time.Now())
+		if next != nil {
+			ended := make(chan struct{})
+			wait, over = overtakenAfter, ended
+			attempts.Go(func() {
+				defer close(ended)
+				err := p.send(ctx, to, next.Push)
+				out.finish(next, err, time.Now())
+				if err != nil && in.retries {
+					sleep.For(ctx, retryRest)
+				}
+			})
 		}
-		delete(refusals, next.ID)
-		if c.Delivered = append(c.Delivered, next.ID); time.Since(began) > longestPass {
-			break
+		select {
+		case <-over:
+		case <-time.After(wait):
+		case <-ctx.Done():
 		}
 	}
-	return c, nil
 }
 
-// send signs as the Standard Webhooks specification says.
+// send signs as the Standard Webhooks specification says. The receiver compares the stamp with its own clock, so it is not the fleet's.
 func (p *Pusher) send(ctx context.Context, to *access.Webhook, next push.Push) error {
 	cluster, isDrill := p.About()
 	var scene struct{ Real bool }
@@ -123,7 +108,7 @@ func (p *Pusher) send(ctx context.Context, to *access.Webhook, next push.Push) e
 	if err != nil {
 		return err
 	}
-	at, mac := strconv.FormatInt(p.Now().Unix(), 10), hmac.New(sha256.New, to.Secret)
+	at, mac := strconv.FormatInt(time.Now().Unix(), 10), hmac.New(sha256.New, to.Secret)
 	fmt.Fprintf(mac, "%s.%s.%s", next.ID, at, body)
 	r.Header = http.Header{
 		"Content-Type": {"application/json"}, "User-Agent": {"crest"},
@@ -138,7 +123,7 @@ func (p *Pusher) send(ctx context.Context, to *access.Webhook, next push.Push) e
 	defer reply.Body.Close()
 	_, _ = io.CopyN(io.Discard, reply.Body, 4<<10) // so that the connection can be used again
 	if reply.StatusCode/100 != 2 {
-		return statusError(reply.StatusCode)
+		return refusal{reply.StatusCode, retryAfter(reply.Header)}
 	}
 	return nil
 }

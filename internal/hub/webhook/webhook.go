@@ -15,11 +15,17 @@ import (
 	"crest/internal/model/push"
 )
 
-// However often the ledger changes, a webhook looks once in lookEvery, and rests for restsPerLook times as long as that took.
-const lookEvery, restsPerLook = time.Second, 50
+const (
+	// However often the ledger changes, a webhook looks once in lookEvery, and rests for restsPerLook times as long as that took.
+	lookEvery, restsPerLook = time.Second, 4
+	// It looks after longestRest in any case, since a scene turns grave by waiting.
+	longestRest = 10 * time.Second
+	// noteEvery keeps the commits of deliveries few.
+	noteEvery = 250 * time.Millisecond
+)
 
-// News returns what is so now. isWhole is false while some of it is not known.
-type News func() (items []push.Item, isWhole bool)
+// News returns what is so now.
+type News func(context.Context) push.News
 
 // Pusher serves all webhooks.
 type Pusher struct {
@@ -60,37 +66,47 @@ func (p *Pusher) Run(ctx context.Context) {
 
 func (p *Pusher) start(ctx context.Context, all *sync.WaitGroup, t access.Token) context.CancelFunc {
 	ctx, stop := context.WithCancel(ctx)
-	filled := make(chan struct{}, 1)
-	all.Go(func() { p.fill(ctx, t, filled) })
-	all.Go(func() { p.empty(ctx, t, filled) })
+	inherited := p.Ledger.Sending(t.Hash)
+	if inherited.IsGone {
+		return stop
+	}
+	out := newOutbox(inherited.Waiting)
+	all.Go(func() { p.fill(ctx, t, out) })
+	all.Go(func() { defer stop(); p.note(ctx, t, out) })
+	for _, of := range push.Types {
+		all.Go(func() { p.empty(ctx, t.Webhook, out, lane{of, false}) })
+		all.Go(func() { p.empty(ctx, t.Webhook, out, lane{of, true}) })
+	}
 	return stop
 }
 
 // fill queues what is new to a webhook.
-func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{}) {
-	news, watch := p.NewsFor(t.Holder), push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text}
-	// The calls are sorted a moment after the ledger has them, so each change is followed by a second look.
-	for looksLeft := 2; ; looksLeft-- {
+func (p *Pusher) fill(ctx context.Context, t access.Token, out *outbox) {
+	news, watch := p.NewsFor(t.Holder), push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text, Sender: out}
+	for {
 		changed := p.Ledger.Changed()
 		p.Ledger.AwaitRanking(ctx)
+		var change push.Change
+		var isUnsettled bool
 		began := time.Now()
-		items, isWhole := contained(news)
-		change, isUnsettled := watch.Look(p.Ledger.Pushes(t.Hash), items, isWhole, p.Now().UTC())
-		rest := min(max(lookEvery, restsPerLook*time.Since(began)), 10*lookEvery)
-		if !p.commit(ctx, t, change) || isUnsettled {
-			looksLeft = 2
+		// A panic would otherwise end each hub that comes to lead.
+		if err := contain.Run(func() error {
+			found := news(ctx)
+			change, isUnsettled = watch.Look(p.Ledger.Pushes(t.Hash), found, p.Now().UTC())
+			return nil
+		}); err != nil {
+			slog.Error("cannot find a webhook's news", "webhook", t.Name, "error", err)
 		}
-		select {
-		case filled <- struct{}{}:
-		default:
-		}
+		rest := min(max(lookEvery, restsPerLook*time.Since(began)), longestRest)
+		isNoted := p.commit(ctx, t, change)
+		out.follow(p.Ledger.Sending(t.Hash).Waiting)
 		if !sleep.For(ctx, rest) {
 			return
 		}
-		if looksLeft <= 1 {
+		if isNoted && !isUnsettled {
 			select {
 			case <-changed:
-				looksLeft = 3
+			case <-time.After(longestRest - rest):
 			case <-ctx.Done():
 				return
 			}
@@ -98,12 +114,28 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{
 	}
 }
 
-// contained keeps a panic in the news from ending each hub that comes to lead.
-func contained(news News) (items []push.Item, isWhole bool) {
-	if err := contain.Run(func() error { items, isWhole = news(); return nil }); err != nil {
-		slog.Error("cannot find a webhook's news", "error", err)
+// note commits how the attempts have fared, until the receiver is gone. A push that was taken and not yet noted is sent again by the next leader.
+func (p *Pusher) note(ctx context.Context, t access.Token, out *outbox) {
+	for ctx.Err() == nil {
+		change, changed := out.outcome(p.Ledger.Sending(t.Hash))
+		switch {
+		case change.IsEmpty():
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		case !p.commit(ctx, t, change):
+			sleep.For(ctx, firstPause)
+		case change.IsGone:
+			slog.Warn("a webhook's receiver is gone, and is sent no more", "webhook", t.Name)
+			return
+		default:
+			if change.Failure != nil && *change.Failure != "" {
+				slog.Warn("a webhook's receiver fails; its pushes wait", "webhook", t.Name, "error", *change.Failure)
+			}
+			sleep.For(ctx, noteEvery)
+		}
 	}
-	return items, isWhole
 }
 
 // commit reports whether the change is in the ledger.

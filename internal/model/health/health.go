@@ -40,6 +40,8 @@ const (
 	SecondCluster  Kind = "second-cluster"
 	UpgradeFailed  Kind = "upgrade-failed"
 	OtherRelease   Kind = "other-release"
+	WebhookFailing Kind = "webhook-failing"
+	TokenBlind     Kind = "token-blind"
 )
 
 // Grave reports whether pleas for help may be refused, or calls may not reach a commander.

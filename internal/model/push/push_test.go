@@ -19,21 +19,27 @@ type hub struct {
 	now      time.Time
 	ids      int
 	received map[string]int
+	// The receiver has seen the pushes, unless areUntried.
+	areUntried bool
+	singledOut map[string]bool
 }
 
+func (h *hub) IsSingledOut(id string) bool { return h.singledOut[id] }
+func (h *hub) Hold(string) bool            { return h.areUntried }
+
 func newHub() *hub {
-	h := &hub{now: time.Unix(0, 0), received: map[string]int{}}
+	h := &hub{now: time.Unix(0, 0), received: map[string]int{}, singledOut: map[string]bool{}}
 	h.failOver()
 	return h
 }
 
 func (h *hub) failOver() {
-	h.watch = Watch{Epoch: 5 * time.Minute, NewID: func() string { h.ids++; return fmt.Sprint(h.ids) }}
+	h.watch = Watch{Epoch: 5 * time.Minute, NewID: func() string { h.ids++; return fmt.Sprint(h.ids) }, Sender: h}
 }
 
 func (h *hub) look(after time.Duration, items ...Item) Change {
 	h.now = h.now.Add(after)
-	c, _ := h.watch.Look(h.Clone(), items, true, h.now)
+	c, _ := h.watch.Look(h.Clone(), News{Items: items}, h.now)
 	h.Apply(c)
 	return c
 }
@@ -72,7 +78,7 @@ func TestEachGraveSceneIsPushedOnce(t *testing.T) {
 			},
 			"fails over": func(*rapid.T) {
 				h.failOver()
-				c, _ := h.watch.Look(h.Clone(), open[:len(open)/2], false, h.now)
+				c, _ := h.watch.Look(h.Clone(), News{open[:len(open)/2], []Type{GraveScene}}, h.now)
 				h.Apply(c)
 				h.look(time.Second, open...)
 			},
@@ -95,7 +101,13 @@ func TestWhatIsNoNews(t *testing.T) {
 	}
 	want(1, "a scene", 0, item(GraveScene, "a"))
 	want(0, "its second household", 0, item(GraveScene, "b", "a"))
-	want(0, "the closing of its first", 0, item(GraveScene, "b"))
+	want(1, "that one, which no push has named, by itself", 0, item(GraveScene, "b"))
+	want(1, "a scene of two", 0, item(GraveScene, "c", "d"))
+	want(0, "the closing of its first", 0, item(GraveScene, "d"))
+	back := item(GraveScene, "c", "d")
+	back.Returned = back.Keys[:1]
+	want(1, "that one's return", 0, back)
+	want(0, "its stay", 0, back)
 
 	want(0, "a late cloudlet", 0, item(DarkDistrict, "d"))
 	want(0, "its revision", 10*time.Second)
@@ -129,5 +141,74 @@ func TestADeadReceiversQueueIsBoundedAndLosesNothingThatIsStillSo(t *testing.T) 
 	h.look(time.Second, items...)
 	if h.deliver(); len(h.received) != len(items) || h.Delivered != len(items) {
 		t.Errorf("%d pushes told of %d items of %d", h.Delivered, len(h.received), len(items))
+	}
+}
+
+func TestAnEventsTimeOutOfTheRankingOutlastsALeader(t *testing.T) {
+	h, fire := newHub(), item(NewLeader, "e")
+	h.look(0, fire)
+	h.look(time.Minute)
+	h.now = h.now.Add(lingerEpochs * h.watch.Epoch)
+	h.failOver()
+	if h.look(0, fire); len(h.look(time.Second, fire).Added) != 1 {
+		t.Error("its return was not pushed")
+	}
+}
+
+func TestNoBacklogKeepsAPushOutOfTheQueue(t *testing.T) {
+	h, items := newHub(), []Item{}
+	for i := range 3 * MostWaiting {
+		items = append(items, item(GraveScene, fmt.Sprint(i)))
+	}
+	if c := h.look(0, append(items, item(NewLeader, "e"))...); c.Added[len(c.Added)-1].Type != NewLeader {
+		t.Error("an event waits for the scenes")
+	}
+	for len(h.look(time.Second, items...).Added) > 0 {
+	}
+	dying := item(GraveScene, "dying")
+	dying.Urgency = 100
+	items = slices.Insert(items, 0, dying)
+	if c := h.look(time.Second, items...); len(c.Added) != 1 || c.Added[0].Urgency != 100 {
+		t.Errorf("a full queue took %v", c.Added)
+	}
+	for _, p := range h.Waiting {
+		h.singledOut[p.ID] = true
+	}
+	if c := h.look(time.Second, items...); len(c.Added) != mostAdded {
+		t.Errorf("a queue of refused pushes took %d", len(c.Added))
+	}
+}
+
+func TestOnlyAnUntriedPushOfAnEndedSceneIsWithdrawn(t *testing.T) {
+	h := newHub()
+	h.look(0, item(GraveScene, "a"), item(GraveScene, "b", "c"), item(NewLeader, "e"))
+	if h.look(0, item(GraveScene, "c")); len(h.Waiting) != 3 {
+		t.Errorf("of the tried ones, these wait: %v", h.Waiting)
+	}
+	h.areUntried = true
+	if c, _ := h.watch.Look(h.Clone(), News{Lacking: []Type{GraveScene}}, h.now); len(c.Withdrawn)+len(c.Forgot) > 0 {
+		t.Errorf("a look that knows no scenes gave %v", c)
+	}
+	if c := h.look(0, item(GraveScene, "c")); !slices.Equal(c.Withdrawn, []string{"1"}) || len(h.Waiting) != 2 {
+		t.Errorf("%v were withdrawn, and these wait: %v", c.Withdrawn, h.Waiting)
+	}
+}
+
+func TestWhatTheReleaseBeforeHasToldIsNotPushedAgain(t *testing.T) {
+	const stored = `{"added":[{"id":"X","type":"scene.grave","keys":["scene.grave C-p0-1"],"data":{},"at":"1970-01-01T00:00:00Z"}],"told":["scene.grave C-p0-2"]}`
+	h, change := newHub(), Change{}
+	if err := json.Unmarshal([]byte(stored), &change); err != nil {
+		t.Fatal(err)
+	}
+	h.Apply(change)
+	scene := Item{Type: GraveScene, Keys: []string{CallKey("C-p0-1", 7), CallKey("C-p0-2", 7)}, Describe: item(GraveScene).Describe}
+	for range 3 {
+		h.look(time.Second, scene)
+	}
+	if len(h.Waiting) != 1 || h.Waiting[0].ID != "X" {
+		t.Errorf("these wait: %v", h.Waiting)
+	}
+	if scene.Keys = []string{CallKey("C-p0-1", 8)}; len(h.look(time.Second, scene).Added) != 1 {
+		t.Error("its return was not pushed")
 	}
 }

@@ -1,0 +1,50 @@
+package calls
+
+import (
+	"context"
+	"time"
+
+	"crest/internal/hub/access"
+	"crest/internal/model/scene"
+)
+
+// Wanting has the scenes that want a team, the gravest first, without those of floods.
+type Wanting struct {
+	Scenes []*scene.Scene
+	// Now is the time up to which their waits are counted.
+	Now time.Time
+	// Partial means that some rows that are not closed are in no scene.
+	Partial bool
+}
+
+// Wanting returns those of at least some urgency. It gives ErrBehind until the index has the whole journal, without which a scene may lack its team or its closing.
+func (r *Register) Wanting(ctx context.Context, districts access.Districts, urgency int, now time.Time) (found Wanting, _ error) {
+	keeps := (&SceneQuery{Districts: districts}).keeper()
+	err := r.viewWhole(ctx, func(x index) error {
+		return r.withScenes(x, func(g *grouping) error {
+			found = Wanting{Now: now.Truncate(waitStep), Partial: g.isPartial}
+			order := g.orderAt(found.Now, false)
+			for i := 0; i < len(order) && !order[i].Last && order[i].Urgency >= urgency; i++ {
+				if s := &order[i]; keeps(s) && (!s.hasTeam || s.WantsTeam()) {
+					found.Scenes = append(found.Scenes, s.Scene)
+				}
+			}
+			return nil
+		})
+	})
+	return found, err
+}
+
+// AsListed returns a scene as a list has it, or ErrNoScene if it has changed.
+func (r *Register) AsListed(s *scene.Scene) (found FoundScene, _ error) {
+	err := r.view(func(x index) error {
+		return r.withScenes(x, func(g *grouping) error {
+			if g.set.Of(s.Anchor().Row) != s {
+				return ErrNoScene
+			}
+			found = g.found(s, true)
+			return nil
+		})
+	})
+	return found, err
+}
