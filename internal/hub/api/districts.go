@@ -199,5 +199,8 @@ func (s *server) putDistricts(w http.ResponseWriter, r *http.Request) error {
 	if err := rules.CheckDistricts(districts, newest.Sites); err != nil {
 		return fail(http.StatusBadRequest, "the districts: %v", err)
 	}
+	if err := s.checkNoneIsBlinded(r.Context(), districts); err != nil {
+		return err
+	}
 	return s.setRules(w, r, ledger.RulesChange{Districts: districts, DistrictK: int(k)})
 }

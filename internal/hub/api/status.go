@@ -107,7 +107,7 @@ func (s *server) troubles() []health.Trouble {
 		all = append(all, s.Troubles()...)
 	}
 	if !s.Provisional {
-		all = append(all, s.failingWebhooks()...)
+		all = append(append(all, s.failingWebhooks()...), s.blindTokens()...)
 	}
 	return all
 }
