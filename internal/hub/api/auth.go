@@ -78,13 +78,31 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			writeError(w, errBadToken)
 			return
 		}
-		if r.Header.Get("Crest-Role") == access.Viewer.String() { // A redacted export needs no token of its own.
-			holder.Role = min(holder.Role, access.Viewer)
+		if holder.Role, err = roleAskedFor(r, holder.Role); err != nil {
+			writeError(w, err)
+			return
 		}
 		r = r.WithContext(context.WithValue(access.WithWarrant(r.Context(), bearerOf(r)), holderKey{}, holder))
 		r.Body = checkedBody{r.Body, func() error { return s.checkToken(r) }}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// roleAskedFor lowers a token's role to one that sees no more than a viewer, so that a redacted export needs no token of its own.
+// It refuses what it cannot do, since the reader would take the reply for redacted.
+func roleAskedFor(r *http.Request, own access.Role) (access.Role, error) {
+	asked := r.Header.Values("Crest-Role")
+	switch {
+	case len(asked) == 0:
+		return own, nil
+	case len(asked) > 1 || !strings.EqualFold(asked[0], access.Viewer.String()):
+		return 0, fail(http.StatusBadRequest, `the header Crest-Role takes only "viewer"`)
+	case own == access.Crew:
+		return 0, fail(http.StatusForbidden, "a crew's scenes cannot be redacted; leave out the header Crest-Role, or use a viewer's token")
+	case own.IsFeed():
+		return access.Feed, nil
+	}
+	return access.Viewer, nil
 }
 
 var errBadToken = fail(http.StatusUnauthorized, `the token is missing or wrong, or has been revoked; send "Authorization: Bearer TOKEN" with a token from an admin or from cluster.json`)

@@ -50,7 +50,7 @@ func TestATokenThatIsBlindAlreadyIsNotShownACalmDistrict(t *testing.T) {
 	if err := h.ledger.CreateToken(holder, access.Hash("blind"), access.Act{By: "admin"}); err != nil {
 		t.Fatal(err)
 	}
-	wantRefusal(t, h.as("blind", http.MethodGet, "/v1/calls", ""), http.StatusForbidden, "no longer")
+	wantRefusal(t, h.as("blind", http.MethodGet, "/v1/calls", ""), http.StatusForbidden, "no such district")
 	if status := h.get("/v1/status"); !strings.Contains(status, "token-blind") || !strings.Contains(status, "Parish EOC") {
 		t.Error("the status has no such trouble")
 	}

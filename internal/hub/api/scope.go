@@ -52,7 +52,7 @@ func (s *server) guarded(next handler, check guard) handler {
 		switch {
 		case own.All():
 		case s.isBlind(own):
-			err = fail(http.StatusForbidden, "the token is limited to %s, and there is no longer such a district; ask an admin for another token", own)
+			err = fail(http.StatusForbidden, "the token is limited to %s, and these rules have no such district; ask an admin for another token", own)
 		case check == nil:
 			err = fail(http.StatusForbidden, "this is about the whole region, and the token is limited to %s; its ranking is at /v1/districts/%s/rankings/latest", own, own[0])
 		case r.Method == http.MethodPost:

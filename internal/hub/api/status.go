@@ -107,7 +107,7 @@ func (s *server) troubles() []health.Trouble {
 		all = append(all, s.Troubles()...)
 	}
 	if !s.Provisional {
-		all = append(append(all, s.failingWebhooks()...), s.blindTokens()...)
+		all = append(append(all, s.webhookTroubles()...), s.blindTokens()...)
 	}
 	return all
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,6 +21,11 @@ func (s *server) webhookTokens() []access.Token {
 	return slices.DeleteFunc(slices.Clone(s.Ledger.Tokens()), func(t access.Token) bool { return t.Webhook == nil })
 }
 
+// sendsInClear reports whether personal details would leave the hub's machine without TLS.
+func sendsInClear(role access.Role, to *url.URL) bool {
+	return !role.Redacted() && to.Scheme != "https" && to.Hostname() != "localhost" && !net.ParseIP(to.Hostname()).IsLoopback()
+}
+
 func (s *server) showWebhook(t access.Token) access.WebhookStatus {
 	q := s.Ledger.Sending(t.Hash)
 	shown := access.WebhookStatus{Holder: t.Holder, Created: t.Created, Waiting: len(q.Waiting), Delivered: q.Delivered, Expired: q.Expired, Failure: q.Failure}
@@ -32,9 +38,13 @@ func (s *server) showWebhook(t access.Token) access.WebhookStatus {
 	return shown
 }
 
-// failingWebhooks leaves out the cause, since any reader sees a trouble.
-func (s *server) failingWebhooks() (troubles []health.Trouble) {
+// webhookTroubles leaves out addresses and causes, since any reader sees a trouble.
+func (s *server) webhookTroubles() (troubles []health.Trouble) {
 	for _, t := range s.webhookTokens() {
+		if to, err := url.Parse(t.Webhook.URL); err == nil && sendsInClear(t.Role, to) { // An earlier release has added it.
+			troubles = append(troubles, health.WebhookInClear.At(s.Hub, fmt.Sprintf(
+				"The webhook %q sends callers' details unencrypted. Add it again with an https address, and remove this one.", t.Name)))
+		}
 		switch q := s.Ledger.Sending(t.Hash); {
 		case q.IsGone:
 			troubles = append(troubles, health.WebhookFailing.At(s.Hub, fmt.Sprintf(
@@ -75,6 +85,9 @@ func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !asked.Role.IsFeed():
 		return fail(http.StatusBadRequest, "a webhook's role is feed, or exact-feed for exact positions and personal details")
+	case sendsInClear(asked.Role, to):
+		return fail(http.StatusBadRequest, "an exact webhook would send callers' names, numbers and addresses to %s unencrypted; give an https address, "+
+			"or that of a tunnel on each hub's own machine, such as http://127.0.0.1:8080", to.Host)
 	case asked.Districts != nil && asked.Districts.All():
 		return fail(http.StatusBadRequest, `leave "districts" out for the whole region`)
 	case len(s.webhookTokens()) >= mostWebhooks:

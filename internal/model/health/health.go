@@ -41,6 +41,7 @@ const (
 	UpgradeFailed  Kind = "upgrade-failed"
 	OtherRelease   Kind = "other-release"
 	WebhookFailing Kind = "webhook-failing"
+	WebhookInClear Kind = "webhook-in-clear"
 	TokenBlind     Kind = "token-blind"
 )
 
