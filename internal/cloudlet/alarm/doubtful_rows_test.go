@@ -118,7 +118,7 @@ func TestNoPossiblePleaIsClosedWithAnotherHouseholds(t *testing.T) {
 		b := newBench(t)
 		var sent []scene.Message
 		for i, text := range c.texts {
-			b.save(says(c.reporter, text, ""))
+			b.save(says(c.reporter, text, map[bool]string{true: "+15045550142"}[strings.HasPrefix(c.reporter, call.TextPrefix)]))
 			r := b.alarm.reader()
 			got := r.read(b.alarm.stamped(must(b.Log.Get(b.Log.Head()))))
 			if got.Danger = false; !isBare(got) {

@@ -178,14 +178,14 @@ func TestADoubtfulMessageThatIsLostWithItsDiskStopsBeingCounted(t *testing.T) {
 }
 
 func TestADoubtfulMessageHoursAfterItsSendersCallWasClosedIsShown(t *testing.T) {
-	for text, want := range map[string]call.State{"A tree is down": call.Closed, featuretest.Doubtful()[0]: call.Open} {
+	for text, want := range map[string]string{"A tree is down": "clo|||1", featuretest.Doubtful()[0]: "clo|||1, ope|||1"} {
 		d := newBoard(newBench(t))
 		d.setClock(0)
 		d.save(says("ana", trapped, ""))
 		must(0, d.decide(d.settle()[0], call.Closed))
 		d.setClock(2 * call.FollowFor)
 		d.save(says("ana", text, ""))
-		if rows := d.settle(); len(rows) != 1 || rows[0].State != want {
+		if rows := d.settle(); summary(rows) != want {
 			t.Errorf("%q leaves %s", text, summary(rows))
 		}
 	}

@@ -276,7 +276,7 @@ func (x index) memberOf(number uint64, h *homes) *scene.Member {
 	q := &quoter{index: x, read: map[uint64]*message{number: first}}
 	m := placedMember(r, q, h)
 	m.Points, m.Last = r.listing.Points, r.line() == floodLine || r.line() == handledLine
-	m.Open, m.Unread = r.State() == call.Open, x.needsCommander(r)
+	m.HasCall, m.Open, m.Unread = r.Calls > 0, r.State() == call.Open, x.needsCommander(r)
 	if !r.allClear() {
 		m.Plight = r.Plight
 	}

@@ -45,7 +45,7 @@ func isDoubtfulLine(line uint64) bool { return likeliestLine <= line && line < c
 var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
 func (r *row) line() uint64 {
-	isUntouched := r.Calls == 0 && r.Follows == 0 && len(r.Decisions) == 0
+	isUntouched := r.Calls == 0 && !r.Vouched && len(r.Decisions) == 0
 	switch state := r.State(); {
 	case state == call.Closed:
 		return closedLine

@@ -325,7 +325,7 @@ func codeDecided(c coder, d *scene.Decided) {
 func codeFace(c coder, f *scene.Face) {
 	hashes(c, &f.First, &f.Head, &f.Placed, &f.Named, &f.Contact, &f.Latest, &f.Follows)
 	numbers(c, &f.Event)
-	flags(c, &f.Near, &f.AtSite)
+	flags(c, &f.Near, &f.AtSite, &f.Vouched)
 	list(c, &f.Followers, codeHash)
 	list(c, &f.Kin, codeHash)
 }
@@ -354,7 +354,7 @@ func (m *message) code(c coder) {
 	}
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
-	flags(c, &m.Fixed, &m.Lone, &m.PinPlacesAnyone, &m.Shared, &m.Awaited, &m.Quoted)
+	flags(c, &m.Fixed, &m.Lone, &m.Unfollowed, &m.PinPlacesAnyone, &m.Shared, &m.Awaited, &m.Quoted)
 	list(c, &m.Threads, codeHash)
 	list(c, &m.Told, codeHash)
 	hashes(c, &m.CountedIn)

@@ -43,6 +43,7 @@ func (u upgraded) CallEntry(n uint64) (*call.Entry, error) {
 type fixture struct {
 	Journal []*call.Entry
 	Rows    []Row
+	Counts  Counts
 }
 
 func readFixture(name string) (was fixture) {

@@ -26,6 +26,7 @@ func (s *sorter) readersOf(e *call.Entry) (add func(*scene.Message), decide func
 		u.setNumber(oldTimes, milliOf(e.At), s.head.Arrivals)
 	}
 	return func(m *scene.Message) {
+		m.Unfollowed = e.Format <= format8
 		if m.Upgrade(); e.Format <= format6 {
 			u.pinHousehold(m)
 		} else if old := s.message(m.Key); old.Lone && old.Says == call.FollowUp && old.Place == m.Place {

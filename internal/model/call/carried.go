@@ -33,6 +33,7 @@ type Pin struct {
 	Fixed           bool   `json:"fixed,omitempty"`
 	Shared          bool   `json:"shared,omitempty"`
 	Lone            bool   `json:"lone,omitempty"`
+	Unfollowed      bool   `json:"unfollowed,omitempty"`
 	PinPlacesAnyone bool   `json:"pin_places_anyone,omitempty"`
 	NotBefore       uint64 `json:"not_before,omitempty"`
 }

@@ -112,6 +112,9 @@ func (d *draft) forget(gone *version) {
 		return
 	}
 	shown := d.household()
+	if d.hasPossiblePlea { // A call has taken the head from that.
+		d.showStanding()
+	}
 	if d.placed == gone {
 		d.placed = d.head
 	}

@@ -52,8 +52,10 @@
 // # Later messages
 //
 // All that a device writes goes to one of its rows and reopens it, from five minutes before a call until three hours after its
-// last row was closed. So does a correction at any age. A message under another `reporter` joins only if it has both the row's
-// address and its contact. A later message can do more:
+// last row was closed. So does a correction at any age. After that, a call or a possible plea begins anew, with the words of the
+// five minutes before it, and has nothing of the old row's.
+//
+// A message under another `reporter` joins only if it has both the row's address and its contact. A later message can do more:
 //
 //   - A place or contact fills what the row lacks, if it is plainly about that row. Otherwise it starts a second row, whose
 //     `follows` names the call.
@@ -97,19 +99,27 @@
 //
 // # Possible pleas and unread texts
 //
-// A message that is no call but may be a plea is doubtful. Its sender is followed as a caller is, from five minutes before until
-// three hours after, or for longer once somebody acknowledges the row. If the sender answers yes, the call counts from that first
-// message. A correction that is no answer leaves the row in its place. Rows of one chance are listed as they reached the hubs. A
-// message whose text is still at its cloudlet when its sender says no gets no row, and a row that a commander has answered is
-// among the calls too.
+// A message that is no call but may be a plea is doubtful. Unless its sender has a call, it stands for a household, and the rules
+// above hold as if it were a call (possible.go), whether or not anyone has decided on it. Its sender is followed from five minutes
+// before until three hours after, or for longer once somebody acknowledges the row. A bare address just before it fills the row.
+// A yes makes the row a call's, with the same ID, and moves no message. A no ends the plea. A correction that is no answer leaves
+// the row in its place. Rows of one chance are listed as they reached the hubs. A message whose text is still at its cloudlet when
+// its sender says no gets no row, and a row that a commander has answered is among the calls too. A muted sender's messages are
+// not listed.
 //
-// Each possible plea has a row of its own, unless its device repeats an earlier one's address or words, or texts both without
-// speaking of a third person. One device's rows of the last three hours are kin, so "it is getting worse" shows the address that
-// came before it. A muted sender's messages are not listed.
+// The list of possible pleas may go unread for hours, so other rows of the same device show its messages as `filed_elsewhere`:
 //
-// A text in an unknown language starts a row under `/v1/calls?kind=unread`. If the text has a tick or a contact, or comes from a
-// caller, it is among the ordinary calls. No all-clear marks the rows of a caller who has sent such a text. What its device
-// writes from five minutes before until three hours after is listed too, and a bare address fills the row.
+//   - A call's row shows those of the three hours before the call.
+//   - A row that has a call, or that a commander has taken up, shows those that come later.
+//   - A possible plea shows the next one, if that may put the same people at another place.
+//
+// A row without a call is itself among the calls if it may give the place of such a row, which its `follows` names.
+//
+// A text in an unknown language is sorted in the same way, and starts a row under `/v1/calls?kind=unread`. The next such text
+// joins it, unless it is from the form. If the text has a tick or a contact, or comes from a caller, it is among the ordinary
+// calls. No all-clear marks the rows of a caller who has sent such a text.
+//
+// Messages of format 8 and before keep the rows that those formats gave them (unfollowed.go).
 //
 // # Decisions
 //
@@ -143,7 +153,8 @@
 //     taken to be within 5 km of its cloudlet. So is one that the gazetteer alone puts over 20 km from there.
 //
 // A call that fits two scenes joins neither, unless it has a good pin at a building. A call without any place joins the scene of
-// its device's kin or call, if just one of those has a place.
+// its device's kin or call, if just one of those has a place. One with a team stays apart from a call that has none, which must
+// not look assigned.
 //
 // In doubt, calls stay apart, and each scene lists the other as `nearby` (nearby.go): it has the same address or name within 20
 // km, a good pin on the same spot, or a call that may be the same household's. If either has no good position, the 20 km are 200,

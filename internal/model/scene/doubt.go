@@ -50,7 +50,7 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 		if known := s.households(v); !positioned(&v.Call) && !v.aside && onOneSpot(known, v) {
 			d.placed, d.Near = known[0].draft.placed, true
 		}
-		d.Follows, s.doubt = filedIn.Row, d
+		d.Follows, d.followed, s.doubt = filedIn.Row, filedIn, d
 	case d == filedIn:
 		return
 	case !d.Cleared:
@@ -81,52 +81,29 @@ func (s *sorter) alertOtherRows(v *version) {
 
 // restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
 func (s *sorter) restates(v *version) bool {
-	if s.sender == 0 || s.doubt == nil || call.IsDoubt(s.doubt.head.Kind) {
+	if s.sender == 0 || s.doubt == nil || call.IsDoubt(s.doubt.head.Kind) && (v.Unfollowed || s.doubt.Follows == 0) {
 		return false
 	}
 	return !s.doubt.household().lacks(v) && !s.doubt.closedBefore(v)
 }
 
-// rowWithoutCall returns the row for a word whose sender has made no call.
+// rowWithoutCall returns the row for a word whose sender has no household.
 func (s *sorter) rowWithoutCall(v *version) *draft {
 	fits := func(h *household) bool {
 		sameKind := !call.IsDoubt(h.Kind) || v.Kind == h.Kind || call.IsDoubt(v.Kind) && (isDoubtfulPlace(&v.Call) || isDoubtfulPlace(&h.Call) || v.Kind == call.DoubtfulKind && v.PleaChance == 0)
 		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && !h.isOtherThan(v) && sameKind
 	}
-	if v.possiblePlea = v.PleaChance > 0 && !v.OnlyPlaceOrContact && v.Kind != call.UnreadKind; s.sender != 0 && s.doubt != nil && fits(s.doubt.household()) {
-		if isDoubtfulPlace(&s.doubt.head.Call) && (v.possiblePlea || v.Language == call.Foreign) {
-			s.doubt.head = v
-		}
-		return s.doubt
+	v.wasPossiblePlea = v.Unfollowed && v.PleaChance > 0 && !v.OnlyPlaceOrContact && v.Kind != call.UnreadKind
+	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
+		s.doubt = s.begin(v, call.Apart)
 	}
-	if s.doubt = s.begin(v, call.Apart); v.possiblePlea && s.sender != 0 {
-		var recent []*household
-		for _, d := range s.doubted {
-			if isRecent(d.first.Received, v) {
-				recent = append(recent, d.household())
-			}
-		}
-		s.doubt.findKin(recent)
-		s.doubted = slices.Insert(s.doubted[:min(len(s.doubted), Recent-1)], 0, s.doubt)
-	}
+	s.noteUnfollowed(v)
 	return s.doubt
 }
 
 func isDoubtfulPlace(c *call.Call) bool { return c.Kind == call.DoubtfulKind && c.OnlyPlaceOrContact }
 
-// isOtherThan reports whether a possible plea lacks a sure sign of a row without a call. Those signs are a call's: the row's
-// address or words, or a number from which neither has texted about a third person.
-func (h *household) isOtherThan(v *version) bool {
-	sameAddress := v.House != "" && v.House == h.House
-	hasPlea := slices.ContainsFunc(h.draft.messages, func(m *version) bool { return m.possiblePlea || m.Language == call.Foreign })
-	if !v.possiblePlea || v.isCorrection() || sameAddress || v.Text == h.Text || !hasPlea && !fromForm(v) {
-		return false
-	}
-	isOfAnother := func(m *version) bool { return m.Persons.Male || m.Persons.Female || len(m.Persons.Nouns) > 0 }
-	return !isTexted(v) || isOfAnother(v) || slices.ContainsFunc(h.draft.messages, isOfAnother)
-}
-
-// isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
+// isPlacedBy reports whether a bare word says where the sender of a row without a call is.
 func (h *household) isPlacedBy(v *version) bool {
 	sameHands := !fromForm(v) && (call.IsDoubt(h.Kind) || sameContact(h.Contact, v.Contact))
 	changedSubject := slices.ContainsFunc(h.draft.messages, func(earlier *version) bool {

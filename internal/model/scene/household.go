@@ -156,7 +156,7 @@ func (s *sorter) rowOf(v, corrected *version) (d *draft, plain bool) {
 	case v.Crowd:
 		return s.crowdOf(v), true
 	case v.early:
-		return s.called[0], false
+		return s.called[0], v.places && !v.aside && !s.called[0].household().differs(v)
 	case v.Says != call.Danger:
 		return rowOfWord(s.households(v), v, corrected)
 	}

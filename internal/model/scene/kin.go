@@ -68,7 +68,7 @@ func showToKin(ordered []*version) {
 				}
 			}
 		}
-		for _, d := range rows {
+		for _, d := range append(rows, v.alsoIn...) {
 			if !slices.Contains(v.shownIn, d) && len(v.roles) < mostRoles {
 				d.mention(v)
 				mentions[v] = append(mentions[v], d)
@@ -82,14 +82,14 @@ func showToKin(ordered []*version) {
 // by a message that would else open no row with a place.
 func (d *draft) needs(v *version, kin *draft) bool {
 	h := d.household()
-	if d.standing == 0 && !d.first.possiblePlea || h.differs(withoutLandmark(v)) {
+	if d.standing == 0 && !d.first.wasPossiblePlea || h.differs(withoutLandmark(v)) {
 		return false
 	}
 	placedApart := h.isSurelyAwayFrom(kin.named) || h.isSurelyAwayFrom(kin.placed)
 	if lostPlea := v.isPlea() && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
 		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.wasClosedAt(d.first)
 	}
-	laterWord := v.Says == call.FollowUp && !v.possiblePlea && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
+	laterWord := v.Says == call.FollowUp && !v.wasPossiblePlea && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
 	if reopensLostRow := laterWord && !kin.household().canBeFound() && kin.wasClosedAt(v); reopensLostRow && h.saysWhere() && !placedApart {
 		return true
 	}
@@ -145,6 +145,9 @@ func (d *draft) mention(v *version) {
 
 // onlyPlaces reports whether a row shows another's call just for its place, so that it adds no urgency.
 func (d *draft) onlyPlaces(v *version) bool {
+	if slices.Contains(v.alsoIn, d) && !slices.Contains(d.kin, v.home) {
+		return d.isOnlyPossible() && canBeFound(&v.Call)
+	}
 	return v.isPlea() && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
 }
 

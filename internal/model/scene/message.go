@@ -36,6 +36,8 @@ type Pin struct {
 	Shared bool
 	// Lone means that the message ties its row to no other of its sender's, and alerts none.
 	Lone bool
+	// Unfollowed means that the message is sorted as if no possible plea stood for a household.
+	Unfollowed bool
 	// PinPlacesAnyone means that its sender's own position may fill the row of a relative who has an address.
 	PinPlacesAnyone bool
 	// NotBefore is the earliest Unix millisecond at which it is sorted.

@@ -30,12 +30,14 @@ type version struct {
 	// replaced is set once the sorting has passed a later version, which is next.
 	replaced bool
 	next     *version
-	// ofCall means that it is a call, or has replaced one in any number of steps.
-	ofCall bool
-	// upholds means that it is a call, or has replaced one without ending it.
+	// ofCall means that it is sorted as a call, or has replaced such a message in any number of steps. inDoubt means that those are only possible pleas.
+	ofCall, inDoubt bool
+	// upholds means that it is sorted as a call, or has replaced such a message without ending it.
 	upholds bool
-	// possiblePlea means that it may be a plea, and is in a row without a call.
-	possiblePlea bool
+	// possiblePlea means that it is no call, and stands for a household. wasPossiblePlea is for an Unfollowed one in a row without a call.
+	possiblePlea, wasPossiblePlea bool
+	// places means that it is a bare place or contact, just before a possible plea.
+	places bool
 	// early means that it was written before its sender's call.
 	early bool
 	// countedBy are its sender's later repeats of it that travelled with it as a count.
@@ -46,9 +48,13 @@ type version struct {
 	home    *draft
 	shownIn []*draft
 	roles   []call.Role
+	// alsoIn are rows that are to show it, kin or not.
+	alsoIn []*draft
 }
 
-func (v *version) isPlea() bool { return v.Says == call.Danger || v.possiblePlea }
+func (v *version) isPlea() bool { return v.Says == call.Danger || v.wasPossiblePlea }
+
+func (v *version) isCall() bool { return v.Says == call.Danger && !v.possiblePlea }
 
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
 
@@ -57,7 +63,7 @@ func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack
 func (v *version) weighs() bool {
 	for later := v.next; later != nil; later = later.next {
 		rewritten := later.namedDangers() != 0 && fromForm(later)
-		answered := later.DeniesDanger && !v.ofCall
+		answered := later.DeniesDanger && (!v.ofCall || v.inDoubt)
 		if ended := later.Says != call.FollowUp && later.Says != call.Danger; ended || rewritten || answered {
 			return false
 		}

@@ -71,6 +71,8 @@ type Face struct {
 	// Follows, in a row that began without a call, is the row of its sender's call. Followers leads back.
 	Follows   uint64
 	Followers []uint64
+	// Vouched means that it has no call, and is listed among the calls for the sake of another row.
+	Vouched bool
 	// Kin are the earlier rows of its sender's that may be the same household's.
 	Kin []uint64
 }
@@ -196,7 +198,10 @@ func (d *draft) finish() Part {
 	p := d.Part
 	p.First, p.Head, p.Placed, p.Named = d.first.Key, d.head.Key, d.placed.Key, d.named.Key
 	p.Contact, p.Latest, p.Likeness = keyOf(d.contact), keyOf(d.latest()), d.likeness()
-	p.Standing, p.AtSite = d.standing > 0, d.placed.AtSite
+	p.Standing, p.AtSite, p.Vouched = d.standing > 0, d.placed.AtSite, d.isVouchedFor()
+	if followed := d.followedRow(); followed != nil {
+		p.Follows = followed.Row
+	}
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := d.markOn(i, math.MaxUint64)
@@ -250,7 +255,7 @@ func (v *version) hasMoved(from, to call.Role) bool {
 
 // isAnothers reports whether a decision was made on another household's row, which has since lost the marked message to this one.
 func (d *draft) isAnothers(mark Mark) bool {
-	if !mark.Incidental || d.Calls == 0 {
+	if !mark.Incidental || d.Calls == 0 && !d.hasPossiblePlea {
 		return false
 	}
 	return !slices.ContainsFunc(d.messages, func(v *version) bool {
@@ -271,7 +276,7 @@ func (d *draft) likeness() Likeness {
 	}
 	first, free := d.first, !d.first.isPinned() && len(d.Followers) == 0
 	saysMore := func(v *version) bool {
-		return v.Says != call.Danger || EchoOf(&v.Call) != EchoOf(&first.Call) || v.Corrects != 0
+		return !v.isCall() || EchoOf(&v.Call) != EchoOf(&first.Call) || v.Corrects != 0
 	}
 	if echo := EchoOf(&first.Call); echo != 0 && (d.Crowd || !slices.ContainsFunc(d.messages, saysMore)) {
 		return Likeness{Sign: echo, Joins: free && !d.Crowd, Since: first.moment, At: first.At, ReachM: first.SpotReachM()}

@@ -29,8 +29,9 @@ type relation struct {
 
 // past sums up what a sender has written so far.
 type past struct {
-	// pleas are the last calls, the oldest first.
-	pleas []*version
+	// pleas are the last calls and possible pleas, the oldest first. lastCall is nil while there are only the latter.
+	pleas    []*version
+	lastCall *version
 	// hazards are those of all the calls, and hasKind means that any is of a known kind.
 	hazards uint64
 	hasKind bool
@@ -82,13 +83,19 @@ func (p *past) hear(v *version) {
 	}
 }
 
-// noteCall follows hear, for a message that is a call.
+// noteCall follows hear, for a call or a possible plea.
 func (p *past) noteCall(v *version) {
 	if len(p.pleas) == 0 {
-		p.firstCall, p.firstWritten = v.Received, v.written()
+		p.firstWritten = v.written()
+	}
+	if p.lastCall == nil {
+		p.firstCall = v.Received
+	}
+	if v.isCall() {
+		p.lastCall, p.hasKind = v, p.hasKind || v.Kind != ""
 	}
 	p.pleas = append(p.pleas[max(len(p.pleas)+1-mostPleas, 0):], v)
-	p.hazards, p.hasKind = p.hazards|v.Hazards, p.hasKind || v.Kind != ""
+	p.hazards |= v.Hazards
 	p.firstWritten = slices.MinFunc([]time.Time{p.firstWritten, v.written(), cmp.Or(v.firstDoubtful(), v).written()}, time.Time.Compare)
 	p.lastWritten = slices.MaxFunc([]time.Time{p.lastWritten, v.written()}, time.Time.Compare)
 	if !slices.Contains(p.homes, v.Home()) {
@@ -99,7 +106,7 @@ func (p *past) noteCall(v *version) {
 func isRecent(earlier time.Time, v *version) bool { return v.Received.Sub(earlier) < call.FollowFor }
 
 func (p *past) hasCalledLately(v *version) bool {
-	return len(p.pleas) > 0 && isRecent(p.pleas[len(p.pleas)-1].Received, v)
+	return p.lastCall != nil && isRecent(p.lastCall.Received, v)
 }
 
 // onlyAddsTo reports whether a plea such as "please call us" goes on from a call. On a form, which tablets share, it may be the next household's.
@@ -126,7 +133,7 @@ func (p *past) isEndedBy(v *version) bool {
 	}
 	return !slices.ContainsFunc(p.pleas, func(plea *version) bool {
 		elsewhere := bothDiffer(plea.Place, v.Place) && (plea.House == "" || plea.House != v.House)
-		return plea.Reporter == v.Reporter && isRecent(plea.Received, v) && plea.weighs() && !elsewhere && !slices.Contains(v.Ends, plea.Key)
+		return plea.isCall() && plea.Reporter == v.Reporter && isRecent(plea.Received, v) && plea.weighs() && !elsewhere && !slices.Contains(v.Ends, plea.Key)
 	})
 }
 
@@ -134,7 +141,7 @@ func (p *past) isEndedBy(v *version) bool {
 func (p *past) hasSeveralPleas(v *version) bool {
 	lately := p.hasCalledLately(v)
 	return slices.ContainsFunc(p.pleas, func(plea *version) bool {
-		return (!lately || isRecent(plea.Received, v)) && plea.Text != p.pleas[len(p.pleas)-1].Text
+		return plea.isCall() && (!lately || isRecent(plea.Received, v)) && plea.Text != p.lastCall.Text
 	})
 }
 

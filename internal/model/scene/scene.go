@@ -29,6 +29,8 @@ type Member struct {
 	Plight plight.Plight
 	// Last means that it is listed behind all others, as a flood's row is.
 	Last bool
+	// HasCall is false for a row that only gives a place, or only may be a plea.
+	HasCall bool
 	// Open is false once it is acknowledged.
 	Open  bool
 	Owner string

@@ -106,13 +106,16 @@ func (s *Set) tiesOf(m *Member) (tied []*entry) {
 	return tied
 }
 
-// hostOf returns nil unless a member gives no place, and just one of its ties does.
+// hostOf returns nil unless a member gives no place, and just one of its ties does. It gives no other call its team.
 func (s *Set) hostOf(m *Member) *Member {
 	if m.saysWhere() {
 		return nil
 	}
 	placed := slices.DeleteFunc(s.tiesOf(m), func(e *entry) bool { return !e.saysWhere() })
 	if len(placed) != 1 || !m.Anywhere && placed[0].District != m.District {
+		return nil
+	}
+	if lendsItsTeam := m.Owner != "" && placed[0].HasCall && placed[0].Owner == ""; lendsItsTeam { // Nobody has been sent for that call.
 		return nil
 	}
 	return placed[0].Member

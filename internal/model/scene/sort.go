@@ -27,8 +27,11 @@ type draft struct {
 	showing                             *household
 	// kin are the other rows of its sender's that may be the same household's.
 	kin []*draft
-	// standing counts its calls that have not been ended by a correction.
-	standing int
+	// followed is the row that it Follows, or nil.
+	followed *draft
+	// standing counts its calls and possible pleas that have not been ended by a correction.
+	standing        int
+	hasPossiblePlea bool
 	// passed means that its device may have passed to someone else since the last message that was surely this household's.
 	passed bool
 	// roamed means that its device has written at several cloudlets.
@@ -51,10 +54,13 @@ type sorter struct {
 	byRow   map[uint64]*draft
 	// doubt is the newest row without a call, or nil.
 	doubt *draft
-	// doubted has the last of those that a possible plea has begun, the newest first.
-	doubted []*draft
-	// uncalled are the words so far, while the sender has made no call.
+	// doubted has the last of those that an Unfollowed possible plea has begun, the newest first. unfollowed are such pleas that stand for no household yet.
+	doubted    []*draft
+	unfollowed []*version
+	// uncalled are the last words, while the sender has no household. They may lead up to a call.
 	uncalled []*version
+	// beforeCall are the messages since the last call that are in the rows of possible pleas.
+	beforeCall []*version
 	// dying counts the rows that began with someone who may be dying. The first few are no flood's, however much else their sender writes.
 	dying int
 }
@@ -75,25 +81,31 @@ func partsOf(sender uint64, messages []*Message) []Part {
 	s := &sorter{sender: sender, byHouse: map[string]*draft{}, byRow: map[uint64]*draft{}}
 	ordered := inOrder(withoutIdleCounts(sender, messages))
 	for i, v := range ordered {
+		if !v.Unfollowed {
+			s.followUnfollowed()
+		}
 		s.hear(v)
 		v.Crowd = v.Crowd && v.Says == call.Danger
+		if s.isPossiblePlea(v) {
+			v.becomePossiblePlea()
+		}
 		switch {
 		case v.Says == call.Danger:
 			s.takeCall(v)
-		case s.isIdle(v, ordered[i+1:]):
-		case len(s.called) == 0 && sender != 0 && !v.Fixed:
+		case s.mayLeadIn(v, ordered[i+1:]):
 			s.uncalled = append(s.uncalled, v)
-		default:
+		case !s.isIdle(v, ordered[i+1:]):
 			s.take(v)
 		}
 	}
-	for _, v := range s.uncalled {
-		s.take(v)
-	}
+	s.takeUncalled(len(s.uncalled))
 	showToKin(ordered)
 	parts := make([]Part, len(s.drafts))
 	for i, d := range s.drafts {
 		parts[i] = d.finish()
+	}
+	if len(parts) > 1 {
+		s.keepApart(parts)
 	}
 	return parts
 }
@@ -113,10 +125,44 @@ func withoutIdleCounts(sender uint64, messages []*Message) []*Message {
 	return slices.DeleteFunc(slices.Clone(messages), isIdle)
 }
 
-// takeCall takes a call, and with a sender's first, the words before it. Those of long before are no part of it.
+// mayLeadIn reports whether a word must wait for its sender's next call, since they have no household now. A new emergency is no part of an old row.
+func (s *sorter) mayLeadIn(v *version, following []*version) bool {
+	switch {
+	case s.sender == 0 || v.Fixed:
+		return false
+	case len(s.called) == 0:
+		return true
+	case v.Unfollowed || v.correctsShown() || len(s.currentHouseholds(v)) > 0:
+		return false
+	}
+	return s.lastCall == nil || v.leadsUpToPlea(following)
+}
+
+func (v *version) correctsShown() bool { return v.previous != nil && v.previous.home != nil }
+
+func (v *version) leadsUpToPlea(following []*version) bool {
+	for _, next := range following {
+		if next.Received.Sub(v.Received) >= call.LeadIn {
+			break
+		} else if next.Says == call.Danger || next.mayPlead() {
+			return true
+		}
+	}
+	return false
+}
+
+// takeUncalled takes so many of the oldest words that have led up to no call.
+func (s *sorter) takeUncalled(count int) {
+	for _, v := range s.uncalled[:count] {
+		s.take(v)
+	}
+	s.uncalled = s.uncalled[count:]
+}
+
+// takeCall takes a call or a possible plea, and the words that lead up to it. Those of long before are no part of it.
 func (s *sorter) takeCall(v *version) {
-	for ; len(s.uncalled) > 0 && v.Received.Sub(s.uncalled[0].Received) > call.FollowFor+call.RetellAfter; s.uncalled = s.uncalled[1:] {
-		s.take(s.uncalled[0])
+	for len(s.uncalled) > 0 && v.Received.Sub(s.uncalled[0].Received) > call.FollowFor+call.RetellAfter {
+		s.takeUncalled(1)
 	}
 	if counted := len(v.Senders) > 0 && call.SenderKey(v.Reporter) != s.sender; counted {
 		d := s.crowdOf(v)
@@ -126,7 +172,9 @@ func (s *sorter) takeCall(v *version) {
 		s.take(v)
 	}
 	asked := v.firstDoubtful()
-	for _, word := range s.uncalled {
+	for i, word := range s.uncalled {
+		isJustBefore := i == len(s.uncalled)-1 && v.Received.Sub(word.Received) < call.LeadIn
+		word.places = v.possiblePlea && isJustBefore && word.OnlyPlaceOrContact && word.Says == call.FollowUp && !fromForm(word)
 		followsAsked := asked != nil && word.final != v.final && word.moment.Compare(asked.moment) > 0
 		mayBeLater := word.Home() != v.Home() && (v.MayBeStale || v.Received.Sub(word.Received) < clockSlack)
 		word.early = !mayBeLater && !followsAsked
@@ -153,6 +201,9 @@ func (s *sorter) take(v *version) {
 	}
 	d, plain := s.rowOf(v, corrected)
 	as, says := call.Filed, v.Says
+	if v.possiblePlea {
+		as = call.Apart
+	}
 	if says == call.FollowUp && v.Text != "" && (!plain || len(d.kin) > 0) {
 		s.unmark(v, d)
 	}
@@ -180,9 +231,12 @@ func (s *sorter) take(v *version) {
 		}
 	}
 	d.file(v, as, v.Says)
-	v.home = d
+	if v.home = d; d.isOnlyPossible() && !v.isCall() || v.possiblePlea && v == d.first {
+		v.showToEarlier(s.currentHouseholds(v))
+	}
 	d.hear(v, corrected, plain)
-	if v.upholds = says == call.Danger || replacesCall && says == call.FollowUp; v.upholds {
+	isDenied := v.DeniesDanger && v.inDoubt
+	if v.upholds = says == call.Danger || replacesCall && says == call.FollowUp && !isDenied; v.upholds {
 		d.standing++
 	}
 	if says == call.Danger {
@@ -191,16 +245,21 @@ func (s *sorter) take(v *version) {
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
 	}
-	s.alertOtherRows(v)
+	if s.alertOtherRows(v); d.isOnlyPossible() {
+		s.beforeCall = append(s.beforeCall, v)
+	} else if v.isCall() {
+		s.showBeforeCall(v)
+	}
 }
 
 // replace ends the version before v. It returns that if any row has it, and reports whether it stood for a call.
 func (v *version) replace() (corrected *version, wasCall bool) {
 	old := v.previous
-	if v.ofCall = v.Says == call.Danger; old == nil {
+	if v.ofCall, v.inDoubt = v.Says == call.Danger, v.possiblePlea; old == nil {
 		return nil, false
 	}
-	if old.replaced, old.next, v.ofCall = true, v, v.ofCall || old.ofCall; old.home == nil {
+	v.ofCall, v.inDoubt = v.ofCall || old.ofCall, v.inDoubt || old.inDoubt && !v.isCall()
+	if old.replaced, old.next = true, v; old.home == nil {
 		return nil, false
 	}
 	old.home.standing -= oneIf(old.upholds)
@@ -244,6 +303,9 @@ func (d *draft) file(v *version, as call.Role, says call.Word) {
 
 func (d *draft) fileAt(i int, v *version, as call.Role, says call.Word) {
 	it := Item{Ref: call.Ref{Key: v.Key, As: as}, Moment: v.moment, Says: says, AtSite: v.AtSite}
+	if v.possiblePlea {
+		it.Says = call.FollowUp
+	}
 	if v.standsForCrowd() {
 		it.Words = nameOf(0, "said", v.Text)
 	}
@@ -263,7 +325,7 @@ func (d *draft) hear(v, corrected *version, plain bool) {
 		d.passed = true
 	}
 	if plain && !d.shared() && v != d.first {
-		d.amend(v, corrected)
+		d.amend(v, v.placeCorrected(corrected))
 	}
 	over := plain && d.saysOver(v, corrected)
 	positionAlone := v.Says == call.FollowUp && v.Text == ""
@@ -272,6 +334,14 @@ func (d *draft) hear(v, corrected *version, plain bool) {
 	if !positionAlone && !unordered {
 		d.Cleared = over
 	}
+}
+
+// placeCorrected returns nil for an answer that only repeats the place of its possible plea, so that the row keeps what later words gave it.
+func (v *version) placeCorrected(corrected *version) *version {
+	if corrected != nil && corrected.inDoubt && v.Says != call.TakenBack && v.Where == corrected.Where && v.Contact == corrected.Contact {
+		return nil
+	}
+	return corrected
 }
 
 // judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said in a row.
@@ -283,7 +353,7 @@ func (d *draft) judgedInPart(v *version) bool {
 // may have lacked that call, or have taken it for another household's.
 func (d *draft) outlasts(allClear *version) bool {
 	return len(allClear.Ends) > 0 && slices.ContainsFunc(d.messages, func(v *version) bool {
-		if v.home != d || !v.upholds || v.replaced {
+		if v.home != d || !v.upholds || v.replaced || v.inDoubt {
 			return false
 		}
 		for ; v.Says != call.Danger; v = v.previous {
@@ -297,23 +367,15 @@ func (d *draft) outlasts(allClear *version) bool {
 
 // isIdle reports whether a word comes long after all of its sender's rows were closed, and leads up to no call among those that follow it.
 func (s *sorter) isIdle(v *version, following []*version) bool {
-	correctsShown := v.previous != nil && v.previous.home != nil
-	if !s.isLate(v) || correctsShown || len(v.Marks) > 0 || len(s.called) == 0 {
+	if !s.isLate(v) || v.correctsShown() || len(v.Marks) > 0 || len(s.called) == 0 || v.leadsUpToPlea(following) {
 		return false
-	}
-	for _, next := range following {
-		if next.Received.Sub(v.Received) >= call.LeadIn {
-			break
-		} else if next.Says == call.Danger {
-			return false
-		}
 	}
 	return !slices.ContainsFunc(s.drafts, func(d *draft) bool { return !d.longOver(v) })
 }
 
 // saysOver reports whether a message that is plainly about a row says that its sender's danger there is over.
 func (d *draft) saysOver(v, corrected *version) bool {
-	if ofACall := corrected != nil && (corrected.ofCall || d.Calls == 0); !ofACall {
+	if ofACall := corrected != nil && (corrected.ofCall || d.Calls == 0 && !d.hasPossiblePlea); !ofACall {
 		return v.Says == call.AllClear
 	}
 	if v.Says == call.Danger || v.Says == call.FollowUp || d.Calls == 0 && d.restated {
@@ -323,19 +385,22 @@ func (d *draft) saysOver(v, corrected *version) bool {
 }
 
 func (d *draft) addCall(v, corrected *version) {
+	if corrected == d.head || d.standing == 1 && !d.shared() || d.isOnlyPossible() && v.isCall() {
+		d.head = v
+	}
+	if d.Flood = d.Flood && v.Flood; v.possiblePlea {
+		d.hasPossiblePlea = true
+		return
+	}
 	d.Calls = max(d.Calls+v.newCalls(), 1)
 	d.Others += v.Others
 	d.Witnesses = append(d.Witnesses, witnessesOf(v)...)
 	if v.standsForCrowd() {
 		d.Others -= min(len(v.Senders), v.Others) // each of those has a part of their own
 	}
-	if corrected == d.head || d.standing == 1 && !d.shared() {
-		d.head = v
-	}
 	if !d.Crowd {
 		d.Event = cmp.Or(v.Event, d.Event)
 	}
-	d.Flood = d.Flood && v.Flood
 }
 
 // noteCalled makes a row the newest that its sender has called about.
@@ -348,8 +413,23 @@ func (s *sorter) noteCalled(d *draft, v *version) {
 	s.called = slices.Insert(others[:min(len(others), Recent-1)], 0, d)
 }
 
-// households returns those that a message's sender has called about, the newest first. Those that were closed long before are left out.
-func (s *sorter) households(v *version) (found []*household) {
+// households returns those that a message may be about, the newest first. A word has its sender's last call as a last resort.
+func (s *sorter) households(v *version) []*household {
+	found := s.currentHouseholds(v)
+	if s.sender == 0 || len(s.called) == 0 || v.Says == call.Danger {
+		return found
+	}
+	if last := s.called[0]; !last.isOnlyPossible() && last.longOver(v) {
+		found = slices.Insert(found, 0, last.household())
+	}
+	if v.Says == call.AllClear { // Its cloudlet has judged only the calls.
+		found = slices.DeleteFunc(found, func(h *household) bool { return !h.hasCalled() })
+	}
+	return found
+}
+
+// currentHouseholds returns those that a message's sender has pleaded for, the newest first, but for any that were over long before.
+func (s *sorter) currentHouseholds(v *version) (found []*household) {
 	if s.sender == 0 {
 		return nil
 	}
@@ -357,8 +437,8 @@ func (s *sorter) households(v *version) (found []*household) {
 	if d := s.byHouse[v.House]; d != nil && !slices.Contains(drafts, d) {
 		drafts = append(slices.Clip(drafts), d)
 	}
-	for i, d := range drafts {
-		if lastResort := i == 0 && v.Says != call.Danger; lastResort || !d.longOver(v) {
+	for _, d := range drafts {
+		if !d.longOver(v) {
 			found = append(found, d.household())
 		}
 	}
@@ -370,10 +450,14 @@ func (d *draft) longOver(v *version) bool {
 	if len(d.messages) > 0 {
 		last = d.messages[len(d.messages)-1]
 	}
+	if v.Received.Sub(last.Received) <= call.FollowFor {
+		return false
+	}
 	repliesToADecision := slices.ContainsFunc(last.Marks, func(m Mark) bool {
 		return m.Order < v.moment.Milli && v.moment.Milli-m.Order <= uint64(call.FollowFor.Milliseconds())
 	})
-	return v.Received.Sub(last.Received) > call.FollowFor && d.closedBefore(v) && !repliesToADecision
+	isUnattended := d.isOnlyPossible() && !d.wasTakenUp(v.moment.Milli)
+	return (isUnattended || d.closedBefore(v)) && !repliesToADecision
 }
 
 // closedBefore reports whether a row was closed when a message was written. A decision that is made later moves no message.

@@ -55,6 +55,9 @@ func message(t *rapid.T, n, count uint64) scene.Message {
 	m.PlacesNobody, m.AboutSenderOnly = rarely(t, "places nobody"), !rarely(t, "of others")
 	m.OnlyPlaceOrContact = m.AboutSenderOnly && m.Says != call.Danger
 	m.Says, m.House = min(m.Says, call.FollowUp), text("house", "", "", "#1 oak", "#2 oak")
+	if m.Says == call.FollowUp && rapid.Bool().Draw(t, "doubtful") {
+		m.Kind, m.PleaChance, m.OnlyPlaceOrContact, m.DeniesDanger = call.DoubtfulKind, 5, false, rarely(t, "denies")
+	}
 	m.Place, m.PrecisionM = m.House, rapid.SampledFrom([]int32{10, 0, 200}).Draw(t, "precision")
 	if rapid.IntRange(0, 2).Draw(t, "an onlooker") == 2 {
 		m.Call = call.Call{Seq: n, Key: n, Origin: m.Origin, Received: m.Received, Reporter: text("onlooker", fmt.Sprint("o", n), "a", ""), Text: text("words", "help", "hurry")}
