@@ -24,8 +24,7 @@ func (r *run) districtStrides(scores []uint64) tally.Strides {
 	if r.districts == nil || r.evidence.stride == 1 {
 		return ""
 	}
-	q := r.quota()
-	strides, most := q.Thresholds(scores), uint64(min(max(mostStrays/q.Districts, leastOwnStrays), mostOwnStrays))
+	strides, most := r.quota().Thresholds(scores), r.mostStraysEach()
 	for d, load := range r.strayLoads() {
 		strides[d] = r.strideFor(strides[d] * districtThinning)
 		if load.Reports > most {
@@ -33,6 +32,14 @@ func (r *run) districtStrides(scores []uint64) tally.Strides {
 		}
 	}
 	return tally.StridesOf(strides)
+}
+
+// mostStraysEach returns about how many unmatched votes one district may give.
+func (r *run) mostStraysEach() uint64 {
+	if r.districts == nil {
+		return 0
+	}
+	return uint64(min(max(mostStrays/len(r.districts.All()), leastOwnStrays), mostOwnStrays))
 }
 
 // strayLoads estimates the load of the unmatched votes that each district's stride applies to.

@@ -108,12 +108,17 @@ func (r *run) take(q tally.Query) error {
 	if err != nil {
 		return err
 	}
+	r.addSamples(q, samples)
+	return nil
+}
+
+// addSamples adds the answers to a query to the evidence.
+func (r *run) addSamples(q tally.Query, samples [][]tally.Drawn) {
 	r.evidence.districts = cmp.Or(q.Districts, r.evidence.districts)
 	if coversAllStrays := q.Guards == nil && q.PerEvent == 0; coversAllStrays && r.districts != nil {
 		r.evidence.sparse = r.sparsenessOf(q, samples).within(r.evidence.sparse)
 	}
 	r.addEvidence(samples)
-	return nil
 }
 
 func (r *run) addEvidence(samples [][]tally.Drawn) {

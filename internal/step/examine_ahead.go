@@ -110,10 +110,12 @@ func (r *run) follow() error {
 	if r.planned = p; !p.Denser && p.Districts == "" {
 		return nil
 	}
-	if err := r.take(p.early(r.scheme)); err != nil {
+	q := p.early(r.scheme)
+	samples, err := r.source.Evidence(q)
+	if err != nil {
 		return err
 	}
-	if r.teaches && p.Districts != "" {
+	if r.addSamples(q, r.thinned(q, samples)); r.teaches && p.Districts != "" {
 		return r.grow()
 	}
 	return r.rebuildScheme()
@@ -130,9 +132,11 @@ func (r *run) prepare() (surged bool, err error) {
 	f := r.forecast()
 	r.early = r.evidence.unmatched
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
-	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f); err != nil {
+	latest, err := r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f)
+	if err != nil {
 		return false, err
 	}
+	r.latest = r.thinned(tally.Query{At: tally.Final, Unmatched: r.scheme, Districts: r.planned.Districts}, latest)
 	r.latestUnder, r.gained = r.scheme, gained{}
 	var surges []guard.Sum
 	if f.Guards {

@@ -50,9 +50,12 @@ func (r *run) takeLateSample() (least uint64, err error) {
 		return 0, err
 	}
 	r.early, r.latestUnder = r.evidence.unmatched, r.scheme
-	if r.latest, err = r.source.Evidence(r.planned.Late(r.scheme)); err != nil {
+	late := r.planned.Late(r.scheme)
+	samples, err := r.source.Evidence(late)
+	if err != nil {
 		return 0, err
 	}
+	r.latest = r.thinned(late, samples)
 	f := r.forecast()
 	load, err := r.source.Load(tally.Late)
 	growth := whole * load.Mass / max(f.Mass, 1)

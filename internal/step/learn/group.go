@@ -17,6 +17,8 @@ type group struct {
 	// pins place the group, and others were drawn in by name or by a rough place.
 	pins, others []*item
 	mass         int64
+	// sampled is true if a member stands for other reports too.
+	sampled bool
 	// kinds holds those that a fair share of its pins have.
 	kinds feature.KindSet
 
@@ -45,7 +47,7 @@ type group struct {
 
 func (g *group) addPin(it *item) {
 	it.group, g.pins, g.mass = g, append(g.pins, it), g.mass+it.mass()
-	g.measured = nil
+	g.measured, g.sampled = nil, g.sampled || !it.certain()
 	if len(it.localNames) == 0 {
 		return
 	}
@@ -61,6 +63,7 @@ func (g *group) addPin(it *item) {
 
 func (g *group) addOther(it *item) {
 	it.group, it.drawn, g.others, g.mass = g, true, append(g.others, it), g.mass+it.mass()
+	g.sampled = g.sampled || !it.certain()
 }
 
 // take moves every member of other into g.
@@ -123,10 +126,7 @@ func (g *group) named() bool {
 }
 
 // certain reports whether g holds every report of its event, and not a sample.
-func (g *group) certain() bool {
-	sampled := func(it *item) bool { return !it.certain() }
-	return !slices.ContainsFunc(g.pins, sampled) && !slices.ContainsFunc(g.others, sampled)
-}
+func (g *group) certain() bool { return !g.sampled }
 
 // votes returns how many reporters items have, and their estimated score.
 func votes(items []*item) (reporters int, mass int64) {
