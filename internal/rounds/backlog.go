@@ -317,11 +317,13 @@ func (c *Coordinator) sortQueue() error {
 		return j.attempt == nil && !open && !wanted[j.epoch] && !c.holdsLateAnswer(j)
 	})
 	if c.owedTurn {
+		isWanted := func(epoch int64) bool {
+			_, queued := c.find(epoch)
+			return epoch >= c.state.Epoch || queued || c.asksAbout(epoch)
+		}
 		for _, p := range c.peers {
-			maps.DeleteFunc(p.epochs, func(epoch int64, k *knowledge) bool {
-				_, queued := c.find(epoch)
-				return epoch < c.state.Epoch && !queued && !c.asksAbout(epoch) && !c.keeps(k)
-			})
+			maps.DeleteFunc(p.epochs, func(epoch int64, k *knowledge) bool { return !isWanted(epoch) && !c.keeps(k) })
+			p.failures.forgetFailures(isWanted)
 		}
 	}
 	return nil
@@ -349,6 +351,7 @@ func (c *Coordinator) holdsLateAnswer(j *job) bool {
 // forgetRefusals has the cloudlets asked again that refused a job's epoch a while ago.
 func (c *Coordinator) forgetRefusals(j *job) {
 	for _, p := range c.peers {
+		c.endRest(p, j.epoch)
 		k := p.epochs[j.epoch]
 		if k == nil || k.refusal == "" || k.otherCut {
 			continue

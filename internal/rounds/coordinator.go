@@ -195,6 +195,9 @@ func (c *Coordinator) Receive(id string, data []byte, now time.Time) error {
 
 // drop throws away a link, and all that the cloudlet has said.
 func (c *Coordinator) drop(p *peer, cause error) error {
+	if p.link != nil && p.link.standIn != nil {
+		c.noteFailedStandIn(p)
+	}
 	p.link = nil
 	clear(p.epochs)
 	return fmt.Errorf("cloudlet %s: %w", p.ID, cause)

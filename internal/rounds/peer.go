@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/entries"
 	"crest/internal/model/fork"
 	"crest/internal/model/geo"
@@ -48,6 +49,7 @@ type peer struct {
 	// accepted is the mark that it had when an operator accepted its loss, or nil.
 	accepted *ranking.Mark
 
+	failures failures
 	// missingSince is zero if the latest ranking counted it.
 	missingSince time.Time
 	// heldUpFor is how long its past reports had waited for other producers by heldUpAt, since a revision last had them all.
@@ -178,10 +180,10 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 	if p.heldBack != "" {
 		return p.heldBack
 	}
-	if k := p.epochs[epoch]; k != nil {
+	if k := p.epochs[epoch]; k != nil && k.refusal != "" {
 		return k.refusal
 	}
-	return ""
+	return p.failures.refusal(epoch)
 }
 
 // greet starts a session. The cloudlet may have come back with another disk, so
@@ -233,16 +235,23 @@ func (p *peer) receive(data []byte, now time.Time) error {
 		return errContradiction
 	}
 	q := p.link.asked[i]
+	if err = contain.Run(func() error { return p.takeAnswer(q, data, now) }); err != nil && p.link.standIn == nil {
+		p.failures.noteBadAnswer(q.Epoch, now)
+	}
+	return err
+}
+
+func (p *peer) takeAnswer(q *question, data []byte, now time.Time) error {
 	if message.IsDraft(data) {
 		return p.takeDraft(q, data)
 	}
 	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
-		return other.Epoch == q.Epoch && other.Topic() == q.Topic() && other.ID <= id
+		return other.Epoch == q.Epoch && other.Topic() == q.Topic() && other.ID <= q.ID
 	})
 	if q.lags(now) && !q.overdue(now) {
 		p.lateAt = now
 	}
-	if !q.replaced && id > 0 && q.queued == 0 && p.link.standIn == nil && !now.Before(q.due) {
+	if !q.replaced && q.ID > 0 && q.queued == 0 && p.link.standIn == nil && !now.Before(q.due) {
 		p.timeAnswer(q, len(data), now)
 	}
 	return p.absorb(q, data)

@@ -131,7 +131,7 @@ func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
 	if isCheaper = isCheaper && !keepsUp; c.config.Quiet != nil {
 		isCheaper = c.config.Quiet(p.ID, isCheaper)
 	}
-	return isCheaper && p.link.canBeQuiet
+	return isCheaper && c.canBeQuiet(p)
 }
 
 // isLightFleet reports whether a successor is briefed, and the mean window is within so many percent of a light producer's. A few busy cloudlets
@@ -143,7 +143,7 @@ func (c *Coordinator) isLightFleet(percent uint64) bool {
 
 // mustBeQuiet reports whether a cloudlet's window is within so many percent of a light producer's, in a fleet whose steps spare those no change of the catalog.
 func (c *Coordinator) mustBeQuiet(p *peer, window, percent uint64) bool {
-	return c.rules.Districts != nil && c.config.Quiet == nil && p.link.canBeQuiet && 100*window <= percent*tally.LightVotes
+	return c.rules.Districts != nil && c.config.Quiet == nil && c.canBeQuiet(p) && 100*window <= percent*tally.LightVotes
 }
 
 // likelyWindow returns the size of the window with some cuts, or what that will be if a load that has just begun goes on.

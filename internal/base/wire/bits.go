@@ -31,7 +31,7 @@ const (
 func (c code) size(n uint64) uint64 {
 	switch rest := n >> c.shift; {
 	case c.tail == tailUnary:
-		return uint64(c.shift) + rest + 1
+		return uint64(c.shift) + min(rest, math.MaxUint32) + 1
 	case c.tail == tailGamma:
 		return uint64(c.shift) + 2*uint64(bits.Len64(rest+1)) - 1
 	case rest == 0:
@@ -89,7 +89,7 @@ func (w *BitWriter) Number(n uint64) {
 	w.Bits(n+1, width)
 }
 
-// Column writes numbers below 2^40, whose count the reader knows, in the code
+// Column writes numbers below 2^62, whose count the reader knows, in the code
 // that makes them shortest.
 func (w *BitWriter) Column(column []uint64) {
 	if len(column) == 0 {

@@ -36,9 +36,9 @@ type Draw struct {
 	Limit     int
 }
 
-// MaxValue is the most that one cloudlet may claim for any sum. It keeps totals
-// far from overflow.
-const MaxValue = 1 << 39
+// MaxValue is the most that one cloudlet may claim for any sum. Under the longest window and the highest
+// weight, that takes 139 million reporters of one event at one cloudlet. The sum of 65,000 such claims does not overflow.
+const MaxValue = 1 << 48
 
 // Reply answers a Request.
 type Reply struct {

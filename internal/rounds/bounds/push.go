@@ -83,15 +83,20 @@ const Silent Share = 1 << 48
 // ShareOf returns the share at which the floors of a fleet with the given mass
 // add up to at most slack.
 func ShareOf(slack, mass uint64) Share {
-	return min(Share(slack<<shareBits/max(mass, 1)), Silent)
+	high, low := bits.Mul64(slack, 1<<shareBits)
+	if high >= max(mass, 1) {
+		return Silent
+	}
+	share, _ := bits.Div64(high, low, max(mass, 1))
+	return min(Share(share), Silent)
 }
 
 func (s Share) floor(mass uint64) uint64 {
 	high, low := bits.Mul64(uint64(s), mass)
-	if high > 0 {
+	if high >= MaxValue>>(64-shareBits) {
 		return MaxValue
 	}
-	return low >> shareBits
+	return high<<(64-shareBits) | low>>shareBits
 }
 
 // Summary bounds everything that a push leaves out.

@@ -5,7 +5,6 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
-	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/replica"
 	"crest/internal/step/tally"
 )
@@ -28,7 +27,7 @@ type Fetch struct {
 }
 
 // WholeBook is a BookThrough that asks for all of the book's end.
-const WholeBook = bounds.MaxValue
+const WholeBook = 1 << 39
 
 // Lookup asks about parts of the log whose time has passed.
 type Lookup struct {

@@ -162,7 +162,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	// A newer vocabulary may know kinds that the rules do not have yet.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
-		vote.Kind, vote.Kinds = 0, 0
+		vote.Kind, vote.Kinds, vote.Guessed = 0, 0, false
 	}
 	if !r.Extractor.LivesAtStake(&vote.Features) {
 		vote.People, vote.Plight = 0, plight.Plight{}
