@@ -92,10 +92,10 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 	if err != nil {
 		return nil, err
 	}
-	censuses := tally.Censuses{}
+	censuses, matches := tally.Censuses{}, tally.Matches{}
 	for _, closing := range needs {
 		digest := closing.Scope.Digest
-		census, err := r.census(t, closing, cuts, schemes, log)
+		census, err := r.census(t, closing, cuts, schemes, matches, log)
 		if err == nil && census != nil {
 			r.closed.censuses[0][digest] = census
 			census, err = r.withLate(census, t, closing, late, schemes, log)
@@ -116,7 +116,7 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 }
 
 // census returns nil if it has yet to be taken, and the scope has not come.
-func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, log Log) (*tally.Census, error) {
+func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, matches tally.Matches, log Log) (*tally.Census, error) {
 	digest := closing.Scope.Digest
 	if census := cmp.Or(r.closed.censuses[0][digest], r.closed.censuses[1][digest]); census != nil {
 		return census, nil
@@ -155,7 +155,7 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 	if err != nil {
 		return nil, err
 	}
-	census := tally.TakeCensus(span, judgement, scope.Seen, asSeen, now)
+	census := matches.TakeCensus(span, judgement, scope.Seen, asSeen, now)
 	log.KeepCensus(digest, census)
 	return census, nil
 }

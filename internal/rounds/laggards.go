@@ -185,7 +185,19 @@ func (a *attempt) tentative(q *question) bool {
 // bearsWith reports whether to wait on for overdue producers, up to an epoch more,
 // since without them the ranking would be of few.
 func (a *attempt) bearsWith(overdue []*peer) bool {
-	return (a.starving(overdue) || a.flowing(overdue)) && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.settings.Epoch()+patience))
+	return (a.starving(overdue) || a.flowing(overdue) || a.takingCensuses(overdue)) && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.settings.Epoch()+patience))
+}
+
+// takingCensuses reports whether most of the producers are late with questions that brought them closings. Each takes a pass over
+// the window and a write to disk, and the hub has asked for that.
+func (a *attempt) takingCensuses(overdue []*peer) bool {
+	busy := 0
+	for _, p := range overdue {
+		if p.link != nil && slices.ContainsFunc(p.link.asked, func(q *question) bool { return len(q.Scopes.Scopes) > few }) {
+			busy++
+		}
+	}
+	return 2*busy > len(a.peers)
 }
 
 // flowing reports whether much of the fleet is late together and answers still come

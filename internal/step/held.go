@@ -96,12 +96,16 @@ func (r *run) held(item *learn.Evidence) (held []catalog.Held) {
 	if item.Before == 0 {
 		return nil
 	}
-	judged := tally.Judged{Features: &item.Features, Site: item.Site}
-	for _, c := range r.judged[sort.Search(len(r.judged), func(i int) bool { return r.judged[i].ruling >= item.Before }):] {
-		at, known := slices.BinarySearchFunc(item.Held, c.ruling, func(h catalog.Held, ruling uint64) int { return cmp.Compare(h.Ruling, ruling) })
+	judged, known := tally.Judged{Features: &item.Features, Site: item.Site}, item.Held
+	since := r.judged[sort.Search(len(r.judged), func(i int) bool { return r.judged[i].ruling >= item.Before }):]
+	held = slices.Grow(held, len(since))
+	for _, c := range since {
+		for len(known) > 0 && known[0].Ruling < c.ruling {
+			known = known[1:]
+		}
 		switch {
-		case known && item.Held[at].Entry != 0:
-			held = append(held, item.Held[at])
+		case len(known) > 0 && known[0].Ruling == c.ruling && known[0].Entry != 0:
+			held = append(held, known[0])
 		case c.judgement == nil:
 			held = append(held, catalog.Held{Ruling: c.ruling})
 		default:
@@ -118,32 +122,63 @@ func (r *run) noteHeld(items []learn.Evidence) {
 	}
 }
 
-func (r *run) isFresh(o catalog.Order) bool {
-	return slices.ContainsFunc(r.fresh, func(c freshClosing) bool { return c.order.Seq == o.Seq })
+// sealer opens the scopes of a Learn's closings. Those of one run share a scheme, which is built
+// once, and the samples are judged once for all of them.
+type sealer struct {
+	r       *run
+	samples [][]learn.Evidence
+	// isFresh is true of the rulings in r.fresh.
+	isFresh map[uint64]bool
+	// shared is the scheme of the run, or nil before its first closing. unjudged is true until the samples have been judged by all of r.fresh.
+	shared   *entries.Set
+	unjudged bool
 }
 
-// openScope notes the catalog that a closing finds, unless it has had its scope since an earlier Learn.
-func (r *run) openScope(o catalog.Order, found *catalog.Catalog, seen learn.Seen, samples ...[]learn.Evidence) {
-	if o.Scope.Digest != 0 || r.isFresh(o) {
+// Seal implements learn.Sealer.
+func (s *sealer) Seal(o catalog.Order, found catalog.Overlay, seen learn.Seen) {
+	r := s.r
+	if s.isFresh[o.Seq] {
 		return
 	}
-	// No ranking has shown this Learn's other closings. Without them, all find one scheme, so a report is matched once for all.
-	shown := *seen.In(found)
-	shown.Orders = slices.DeleteFunc(slices.Clone(found.Orders), r.isFresh)
-	before := tally.EntriesOf(r.Rules, &shown)
-	judgement, err := r.schemes.Judgement(o.Seq, tally.Scope{Closes: found.Overlay().ClosedBy(o), Before: before})
+	before := s.schemeFound(found.Catalog(), seen)
+	judgement, err := r.schemes.Judgement(o.Seq, tally.Scope{Closes: found.ClosedBy(o), Before: before})
 	if err != nil {
 		r.failure = cmp.Or(r.failure, err)
 		return
 	}
-	r.fresh = append(r.fresh, freshClosing{o, before, r.State.Reshaped.ReadBy[seen.Since]})
+	r.fresh, s.isFresh[o.Seq], s.unjudged = append(r.fresh, freshClosing{o, before, r.State.Reshaped.ReadBy[seen.Since]}), true, true
 	r.noteSeenBy(r.State.Reshaped.ReadBy[seen.Since], Readers{r.State.ReadBy, r.State.Behind})
-	r.judged = slices.DeleteFunc(r.judged, func(c judgedClosing) bool { return c.ruling == o.Seq })
-	r.judged = append(r.judged, judgedClosing{o.Seq, r.ruling(o.Seq).At, &judgement, r.State.Counted.Cuts})
-	slices.SortFunc(r.judged, func(a, b judgedClosing) int { return cmp.Compare(a.ruling, b.ruling) })
-	for _, items := range samples {
-		r.noteHeld(items)
+	at, known := slices.BinarySearchFunc(r.judged, o.Seq, func(c judgedClosing, ruling uint64) int { return cmp.Compare(c.ruling, ruling) })
+	if !known {
+		r.judged = slices.Insert(r.judged, at, judgedClosing{})
 	}
+	r.judged[at] = judgedClosing{o.Seq, r.ruling(o.Seq).At, &judgement, r.State.Counted.Cuts}
+}
+
+// schemeFound returns the scheme that a closing's author saw. No ranking has shown this Learn's other closings, so it lacks them.
+func (s *sealer) schemeFound(found *catalog.Catalog, seen learn.Seen) entries.Set {
+	build := func() entries.Set {
+		shown := seen.In(found)
+		shown.Orders = slices.DeleteFunc(slices.Clone(found.Orders), func(o catalog.Order) bool { return s.isFresh[o.Seq] })
+		return tally.EntriesOf(s.r.Rules, shown)
+	}
+	if seen.Former != nil {
+		return build()
+	}
+	if s.shared == nil {
+		s.shared = new(build())
+	}
+	return *s.shared
+}
+
+// EndRun implements learn.Sealer.
+func (s *sealer) EndRun() {
+	if s.unjudged {
+		for _, items := range s.samples {
+			s.r.noteHeld(items)
+		}
+	}
+	s.shared, s.unjudged = nil, false
 }
 
 // fixScopes follows the review. It gives each new closing its scope, and returns the next State.Scopes.
@@ -154,20 +189,29 @@ func (r *run) fixScopes() ([]Scopes, error) {
 	scopes := Scopes{Epoch: r.Epoch, Seen: r.State.Counted.Cuts, SeenBy: cmp.Or(r.State.ReadBy, r.vocabulary), Behind: r.State.Behind}
 	var closed []catalog.ID
 	for _, c := range r.fresh {
-		record := ScopeRecord{Ruling: c.order.Seq, MadeMs: r.ruling(c.order.Seq).At.UnixMilli(), Closes: r.catalog.Overlay().ClosedBy(c.order), SeenBy: c.seenBy}
+		record := ScopeRecord{Ruling: c.order.Seq, MadeMs: r.ruling(c.order.Seq).At.UnixMilli(), Closes: r.overlay().ClosedBy(c.order), SeenBy: c.seenBy}
 		scopes.Closings, closed = append(scopes.Closings, record), append(closed, record.Closes...)
 	}
 	last := tally.EntriesOf(r.Rules, r.catalog.WithLive(closed))
 	scopes.After = entries.Diff(nil, last)
+	var unchanged []byte // the difference of last from itself
 	for i, c := range r.fresh {
-		scopes.Closings[i].Before, last = entries.Diff(last, c.before), c.before
+		switch {
+		case last.Identity() != c.before.Identity():
+			scopes.Closings[i].Before, last, unchanged = entries.Diff(last, c.before), c.before, nil
+		case unchanged == nil:
+			unchanged = entries.Diff(last, last)
+			fallthrough
+		default:
+			scopes.Closings[i].Before = unchanged
+		}
 	}
 	scopes.name()
-	r.catalog = r.catalog.WithClosings(func(o *catalog.Order) {
-		if i := slices.IndexFunc(scopes.Closings, func(c ScopeRecord) bool { return c.Ruling == o.Seq }); i >= 0 {
-			o.Scope = catalog.ScopeID{Epoch: r.Epoch, Digest: scopes.Closings[i].Digest}
-		}
-	})
+	ids := map[uint64]catalog.ScopeID{}
+	for _, c := range scopes.Closings {
+		ids[c.Ruling] = catalog.ScopeID{Epoch: r.Epoch, Digest: c.Digest}
+	}
+	r.catalog = r.catalog.WithClosings(func(o *catalog.Order) { o.Scope = cmp.Or(ids[o.Seq], o.Scope) })
 	return append(slices.Clip(r.State.Scopes), scopes), nil
 }
 

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -81,7 +82,7 @@ func (r *run) announceReturns(closings map[uint64]Closing) (changes []ranking.Ch
 
 // ruling returns the one with a Seq, which is empty if the rules lack it.
 func (r *run) ruling(seq uint64) rules.Ruling {
-	if i := slices.IndexFunc(r.Rules.Rulings, func(ruling rules.Ruling) bool { return ruling.Seq == seq }); i >= 0 {
+	if i, found := slices.BinarySearchFunc(r.Rules.Rulings, seq, func(ruling rules.Ruling, seq uint64) int { return cmp.Compare(ruling.Seq, seq) }); found {
 		return r.Rules.Rulings[i]
 	}
 	return rules.Ruling{}

@@ -1,9 +1,11 @@
 package step
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -68,14 +70,15 @@ func (s *Scope) For(producer string) tally.Scope {
 
 // Archive finds the scopes of past closings. It is safe for concurrent use.
 type Archive struct {
-	kept   func(epoch int64) ([]Scopes, error)
-	recent *lru.Cache[entries.Digest, *Scope]
+	kept func(epoch int64) ([]Scopes, error)
+	// recent holds the scopes of some epochs, by their digests. One Learn's are unpacked together, so they leave together, however many they are.
+	recent *lru.Cache[int64, map[entries.Digest]*Scope]
 }
 
 // NewArchive is given a function that returns the Scopes of the first ranking of an epoch or a later one.
 func NewArchive(kept func(epoch int64) ([]Scopes, error)) *Archive {
-	const remembered = 256
-	recent, _ := lru.New[entries.Digest, *Scope](remembered) // It fails only for a size below one.
+	const remembered = 128
+	recent, _ := lru.New[int64, map[entries.Digest]*Scope](remembered) // It fails only for a size below one.
 	return &Archive{kept, recent}
 }
 
@@ -96,8 +99,8 @@ func ArchiveOf(around func(epoch int64) (Around, error)) *Archive {
 // Find looks for a scope among some that no ranking may have yet, and then in the rankings.
 // One that the hubs have lost is empty, so that its closing takes the reports which match its event at each count.
 func (a *Archive) Find(id catalog.ScopeID, pending []Scopes) (*Scope, error) {
-	if scope, found := a.recent.Get(id.Digest); found {
-		return scope, nil
+	if opened, _ := a.recent.Get(id.Epoch); opened[id.Digest] != nil {
+		return opened[id.Digest], nil
 	}
 	if scope, err := a.open(id, pending); scope != nil || err != nil {
 		return scope, err
@@ -111,28 +114,42 @@ func (a *Archive) Find(id catalog.ScopeID, pending []Scopes) (*Scope, error) {
 	return cmp.Or(scope, &Scope{BeforeDigest: none, AfterDigest: none, of: &Scopes{}}), err
 }
 
-// open unpacks the scopes of an ID's epoch, and returns the one with its digest, or nil.
-func (a *Archive) open(id catalog.ScopeID, all []Scopes) (found *Scope, _ error) {
-	for _, scopes := range all {
-		if scopes.Epoch != id.Epoch {
-			continue
-		}
-		after, err := entries.Patch(nil, scopes.After)
-		if err != nil {
-			return nil, err
-		}
-		before := after
-		for _, c := range scopes.Closings {
+// open unpacks the scopes that have the one with an ID, and returns that, or nil.
+func (a *Archive) open(id catalog.ScopeID, all []Scopes) (*Scope, error) {
+	at := slices.IndexFunc(all, func(s Scopes) bool {
+		return s.Epoch == id.Epoch && slices.ContainsFunc(s.Closings, func(c ScopeRecord) bool { return c.Digest == id.Digest })
+	})
+	if at < 0 {
+		return nil, nil
+	}
+	opened, err := new(all[at]).unpack()
+	if err != nil {
+		return nil, err
+	}
+	others, _ := a.recent.Peek(id.Epoch)
+	maps.Copy(opened, others)
+	a.recent.Add(id.Epoch, opened)
+	return opened[id.Digest], nil
+}
+
+// unpack returns the scopes by their digests. Those that found the same scheme share one copy of it.
+func (s *Scopes) unpack() (map[entries.Digest]*Scope, error) {
+	after, err := entries.Patch(nil, s.After)
+	if err != nil {
+		return nil, err
+	}
+	opened, afterDigest := map[entries.Digest]*Scope{}, after.Digest()
+	before, beforeDigest, unchanged := after, afterDigest, entries.Diff(after, after)
+	for _, c := range s.Closings {
+		if !bytes.Equal(c.Before, unchanged) {
 			if before, err = entries.Patch(before, c.Before); err != nil {
 				return nil, err
 			}
-			scope := &Scope{before.Digest(), after.Digest(), tally.Scope{Closes: c.Closes, Before: before, After: after}, &scopes, c.SeenBy}
-			if a.recent.Add(c.Digest, scope); c.Digest == id.Digest {
-				found = scope
-			}
+			beforeDigest, unchanged = before.Digest(), entries.Diff(before, before)
 		}
+		opened[c.Digest] = &Scope{beforeDigest, afterDigest, tally.Scope{Closes: c.Closes, Before: before, After: after}, s, c.SeenBy}
 	}
-	return found, nil
+	return opened, nil
 }
 
 // scopesToKeep returns the Scopes of the step's snapshot.

@@ -187,9 +187,7 @@ func Learn(in Input, source Source) (*State, error) {
 	lesson := r.learnInput()
 	lesson.Naming, lesson.Reshaped = naming, r.State.Reshaped.Changes
 	lesson.Misjudged = func() bool { return r.misjudged }
-	lesson.Seal = func(o catalog.Order, found *catalog.Catalog, seen learn.Seen) {
-		r.openScope(o, found, seen, lesson.Evidence, naming)
-	}
+	lesson.Sealer = &sealer{r: r, samples: [][]learn.Evidence{lesson.Evidence, naming}, isFresh: map[uint64]bool{}}
 	r.noteHeld(naming)
 	var changes []ranking.Change
 	r.catalog, changes = learn.Review(withReturns(r.catalog, r.State.Closings, r.Epoch), lesson)

@@ -16,6 +16,20 @@ type Set []string
 // Digest identifies a Set.
 type Digest uint64
 
+// Identity is the same only for sets that share their memory, and so are equal. Unlike a Digest, it takes no time to get.
+type Identity struct {
+	first *string
+	size  int
+}
+
+// Identity returns that of a set which is no longer changed.
+func (s Set) Identity() Identity {
+	if len(s) == 0 {
+		return Identity{}
+	}
+	return Identity{&s[0], len(s)}
+}
+
 // Digest hashes the whole set.
 func (s Set) Digest() Digest {
 	var w wire.Writer

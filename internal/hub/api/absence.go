@@ -50,12 +50,12 @@ func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
 	if current, ok := known.Resolve(id); ok && current != id {
 		return &absence{Reason: mergedAway, Into: current.String()}
 	}
-	if order, closed := known.Closing(id); closed && !s.Ledger.Lapsed()[order.Seq] {
-		newest, _ := s.Ledger.NewestRules()
-		if slices.ContainsFunc(newest.InForce(), func(r rules.Ruling) bool { return r.Seq == order.Seq }) {
-			return byRuling(closedByRuling, newest.Rulings[order.Seq-1])
+	force := s.Ledger.Force()
+	if order, closed := known.Closing(id); closed && !force.Lapsed[order.Seq] {
+		if force.InForce[order.Seq] {
+			return byRuling(closedByRuling, force.Rulings[order.Seq-1])
 		}
-		return byRuling(reopening, newest.Rulings[order.Seq-1])
+		return byRuling(reopening, force.Rulings[order.Seq-1])
 	}
 	lastKnown := latest.LastKnown
 	d, _ := known.Describe(id, inForce)

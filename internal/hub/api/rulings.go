@@ -22,17 +22,12 @@ type listedRuling struct {
 }
 
 func (s *server) getRulings(w http.ResponseWriter, r *http.Request) error {
-	newest, _ := s.Ledger.NewestRules()
-	inForce := map[uint64]bool{}
-	for _, r := range newest.InForce() {
-		inForce[r.Seq] = true
-	}
-	lapsed := s.Ledger.Lapsed()
-	own := holderOf(r).Districts
+	force, own := s.Ledger.Force(), holderOf(r).Districts
+	newest := rules.Rules{Rulings: force.Rulings}
 	list, isOwn := []listedRuling{}, s.eventsOf(own)
 	for _, r := range newest.Rulings {
 		if own.All() || slices.ContainsFunc(newest.Original(r).Events, isOwn) {
-			list = append(list, listedRuling{r, !inForce[r.Seq], lapsed[r.Seq]})
+			list = append(list, listedRuling{r, !force.InForce[r.Seq], force.Lapsed[r.Seq]})
 		}
 	}
 	return writeJSON(w, http.StatusOK, map[string][]listedRuling{"rulings": list})

@@ -23,6 +23,7 @@ type caches struct {
 	snapshots  *lately[uint64, *step.Snapshot]
 	bases      *lately[uint64, *step.Basis]
 	shown      *lru.Cache[*step.State, *catalog.Catalog]
+	forces     *lru.Cache[forceKey, Force]
 }
 
 func newCaches() (c caches) {
@@ -30,6 +31,7 @@ func newCaches() (c caches) {
 	// These fail only for a size below one.
 	c.steps, _ = lru.New[uint64, *ranking.Step](2)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
+	c.forces, _ = lru.New[forceKey, Force](1)
 	c.stories, _ = lru.New[storyKey, incident.Story](1)
 	c.mapChanges, _ = lru.New[*edition, uint64](1)
 	return c
@@ -75,18 +77,21 @@ func (l *Ledger) Around(epoch int64) (step.Around, error) {
 func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) { return l.catalogOf(new(l.view())) }
 
 func (l *Ledger) catalogOf(m *memory) (*catalog.Catalog, *rules.Rules) {
-	if m.latest == nil || m.state.Learned <= m.latest.Epoch {
-		return m.catalog(), m.headRules()
-	}
 	shown, ok := l.shown.Get(m.state)
 	if !ok {
-		shown = m.catalog()
-		if s, _ := l.Snapshot(m.latestStep); s != nil {
-			shown = shown.Rewind(s.Catalog)
-		}
+		shown = l.announcedCatalog(m).ForReading()
 		l.shown.Add(m.state, shown)
 	}
 	return shown, m.headRules()
+}
+
+func (l *Ledger) announcedCatalog(m *memory) *catalog.Catalog {
+	if m.latest != nil && m.state.Learned > m.latest.Epoch {
+		if s, _ := l.Snapshot(m.latestStep); s != nil {
+			return m.catalog().Rewind(s.Catalog)
+		}
+	}
+	return m.catalog()
 }
 
 // Basis returns what a revision of an epoch was counted under, or ErrNotFound. For a

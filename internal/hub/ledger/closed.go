@@ -53,14 +53,22 @@ func (m *Members) censusesOf(item *Item, seq uint64) (tally.Censuses, error) {
 		return censuses, nil
 	}
 	closings, err := closingsOf()
+	// The closings of one Learn share their readers and schemes, so the report is read and matched once for all of them.
+	windows, matches := map[*tally.Reader]*tally.Window{}, map[*tally.Reader]tally.Matches{}
+	readBy := func(reader *tally.Reader) *tally.Window {
+		if windows[reader] == nil {
+			windows[reader], matches[reader] = windowOf(item, reader, ranking.Census{After: seq - 1, Through: seq}.Cuts()), tally.Matches{}
+		}
+		return windows[reader]
+	}
 	for _, c := range closings {
 		span, census := ranking.Census{Ruling: c.Ruling, After: seq - 1, Through: seq}, new(tally.Census)
 		if seq <= cuts.Closed[c.Ruling] {
-			census = tally.TakeCensus(span, c.judgement, c.scope.For(item.Cloudlet).Seen,
-				windowOf(item, c.asSeen, span.Cuts()), windowOf(item, c.then, span.Cuts()))
+			asSeen, then := readBy(c.asSeen), readBy(c.then)
+			census = matches[c.then].TakeCensus(span, c.judgement, c.scope.For(item.Cloudlet).Seen, asSeen, then)
 		}
 		if isLate {
-			late := windowOf(item, c.then, span.Cuts())
+			late := readBy(c.then)
 			census = census.WithLate(ranking.LateCensus{Through: seq}, c.judgement, late, late.SavedBefore(c.Closing, c.then.Rules.Settings))
 		}
 		censuses[c.Scope.Digest] = census

@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step"
 	"crest/internal/step/catalog"
 )
 
@@ -189,11 +190,34 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 	return nil
 }
 
-// Lapsed returns the rulings, by Seq, that have no effect: they could not be carried out, or no longer hold.
-func (l *Ledger) Lapsed() map[uint64]bool {
+// Force says what has become of each ruling, by its Seq. Its maps are shared, and must not be changed.
+type Force struct {
+	// Rulings are all that there are.
+	Rulings []rules.Ruling
+	// InForce holds those that are not undone. Lapsed holds those that have no effect: they could not be carried out, or no longer hold.
+	InForce, Lapsed map[uint64]bool
+}
+
+// forceKey holds all that a Force follows from.
+type forceKey struct {
+	state  *step.State
+	newest *rules.Rules
+}
+
+// Force is worked out once for each step and ruling, so a reader may ask for it at each event.
+func (l *Ledger) Force() Force {
 	m := l.view()
-	known, _ := l.catalogOf(&m)
-	return m.lapsed(known)
+	key := forceKey{m.state, m.newest().rules}
+	force, ok := l.forces.Get(key)
+	if !ok {
+		known, _ := l.catalogOf(&m)
+		force = Force{key.newest.Rulings, map[uint64]bool{}, m.lapsed(known)}
+		for _, r := range key.newest.InForce() {
+			force.InForce[r.Seq] = true
+		}
+		l.forces.Add(key, force)
+	}
+	return force
 }
 
 func (m *memory) lapsed(known *catalog.Catalog) map[uint64]bool {

@@ -78,7 +78,7 @@ func TestASplitThatWaitsIsNotLapsed(t *testing.T) {
 		}
 		e.State.Catalog.Heard, e.State.Catalog.Waiting, e.State.Catalog.Orders = []uint64{1}, c.waiting, c.orders
 		lt.Commit(t, l, e)
-		if got := l.Lapsed(); !maps.Equal(got, c.lapsed) {
+		if got := l.Force().Lapsed; !maps.Equal(got, c.lapsed) {
 			t.Errorf("%s: lapsed %v", c.state, got)
 		}
 	}

@@ -61,6 +61,9 @@ type Catalog struct {
 	Returned []uint64 `json:"returned,omitempty"`
 	// AbsentSince gives each witness that is missing the epoch in which it was first missed.
 	AbsentSince map[string]int64 `json:"absent_since,omitempty"`
+
+	// kept is set by ForReading.
+	kept *kept
 }
 
 // Event is what the evidence says of one event. Its slices and maps are shared between

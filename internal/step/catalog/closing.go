@@ -196,10 +196,11 @@ func (m *Matcher) passesOver(entry int32, f *feature.Features) bool {
 	return m.only != nil && (OfOtherTrouble(f, m.only[entry]) || m.closedBy(int(entry), m.spared))
 }
 
-// closedBy reports whether one of some rulings closed an entry.
+// closedBy reports whether one of some rulings, which are oldest first, closed an entry.
 func (m *Matcher) closedBy(entry int, rulings []Held) bool {
 	return len(rulings) > 0 && slices.ContainsFunc(m.closings[int32(entry)], func(c Closing) bool {
-		return slices.ContainsFunc(rulings, func(h Held) bool { return c.Ruling == h.Ruling })
+		_, found := slices.BinarySearchFunc(rulings, c.Ruling, func(h Held, ruling uint64) int { return cmp.Compare(h.Ruling, ruling) })
+		return found
 	})
 }
 
@@ -235,15 +236,18 @@ func (m *Matcher) Entry(f *feature.Features, site *geo.Point) ID {
 // A report that a closed entry had stays closed, whatever it matches now. One that another entry had is spared:
 // it never goes to an entry of those closings. One that no entry had is closed while it matches one of them.
 func (m *Matcher) Place(f *feature.Features, site *geo.Point, _ uint64, held ...Held) Placing {
-	holder, sparedFrom := -1, len(held)
+	holder, holderID, sparedFrom := -1, ID(0), len(held)
 	for i, h := range held {
+		if h.Entry == 0 || h.Entry == holderID && !h.Closed { // Many closings in a row find a report in one open entry.
+			continue
+		}
 		entry := m.entryOf(h.Entry)
 		switch {
-		case h.Entry == 0, m.closedBy(entry, held[min(sparedFrom, i):i]):
+		case m.closedBy(entry, held[min(sparedFrom, i):i]):
 		case h.Closed:
 			return m.placing(m.closedEntry(f, site, held[i:i+1]), true)
 		default:
-			holder, sparedFrom = entry, min(sparedFrom, i)
+			holder, holderID, sparedFrom = entry, h.Entry, min(sparedFrom, i)
 		}
 	}
 	if entry := m.closedSince(f, site, held[:sparedFrom]); entry >= 0 {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
+	"sync"
 
 	"crest/internal/model/rules"
 )
@@ -67,8 +69,28 @@ type Overlay struct {
 	taken map[ID][]ID
 }
 
-// Overlay applies the orders as they are now.
+// kept is the overlay of a catalog that no longer changes. A copy of that catalog has no right to it.
+type kept struct {
+	of      *Catalog
+	overlay func() Overlay
+}
+
+// ForReading returns a copy of c that must never be changed, and so makes its Overlay only once.
+func (c *Catalog) ForReading() *Catalog {
+	fixed := new(*c)
+	fixed.kept = &kept{fixed, sync.OnceValue(fixed.newOverlay)}
+	return fixed
+}
+
+// Overlay applies the orders as they are now. That takes time for each order, unless the catalog is from ForReading.
 func (c *Catalog) Overlay() Overlay {
+	if c.kept != nil && c.kept.of == c {
+		return c.kept.overlay()
+	}
+	return c.newOverlay()
+}
+
+func (c *Catalog) newOverlay() Overlay {
 	v := Overlay{c, map[ID]ID{}, map[ID][]Order{}, map[ID][]ID{}, map[ID][]int{}, map[ID][]int{}, map[ID][]ID{}}
 	for _, o := range c.Orders {
 		if o.Action == rules.Split {
@@ -87,21 +109,33 @@ func (c *Catalog) Overlay() Overlay {
 	for _, part := range slices.Sorted(maps.Keys(v.into)) {
 		v.taken[v.Shown(part)] = append(v.taken[v.Shown(part)], part)
 	}
-	for i, o := range c.Orders {
-		shown := v.Shown(o.Events[0])
-		v.about[shown] = append(v.about[shown], i)
-		for _, id := range o.Events {
-			if id = c.Heir(id); !slices.Contains(v.binding[id], i) {
-				v.binding[id] = append(v.binding[id], i)
-			}
-		}
-		if o.Closes() {
-			for _, id := range v.withLaterParts(o, o.Events...) {
-				v.closings[id] = append(v.closings[id], o)
-			}
-		}
+	for i := range c.Orders {
+		v.index(i)
 	}
 	return v
+}
+
+// index enters the order at a place, after all before it.
+func (v Overlay) index(place int) {
+	o := v.catalog.Orders[place]
+	shown := v.Shown(o.Events[0])
+	v.about[shown] = append(v.about[shown], place)
+	for _, id := range o.Events {
+		if id = v.catalog.Heir(id); !slices.Contains(v.binding[id], place) {
+			v.binding[id] = append(v.binding[id], place)
+		}
+	}
+	if o.Closes() {
+		for _, id := range v.ClosedBy(o) {
+			v.closings[id] = append(v.closings[id], o)
+		}
+	}
+}
+
+// Append adds to the catalog and the overlay an order that neither joins nor splits, and is the newest.
+func (v Overlay) Append(o Order) {
+	v.catalog.Orders = append(v.catalog.Orders, o)
+	v.index(len(v.catalog.Orders) - 1)
 }
 
 // withLaterParts returns some events of an order, and the parts that splits have taken from them since.
@@ -116,6 +150,9 @@ func (v Overlay) withLaterParts(o Order, ids ...ID) []ID {
 	}
 	return ids
 }
+
+// Catalog returns the one whose orders these are.
+func (v Overlay) Catalog() *Catalog { return v.catalog }
 
 // Shown returns the ID that id goes by, after every merge.
 func (v Overlay) Shown(id ID) ID {
@@ -173,9 +210,12 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 }
 
 // Aliased returns e with the names that rulings gave it.
-func (c *Catalog) Aliased(e Event) Event {
-	for _, o := range c.Orders {
-		if len(o.Names) > 0 && c.Binds(o, e.ID) {
+func (c *Catalog) Aliased(e Event) Event { return c.aliasedBy(c.Orders, e) }
+
+func (c *Catalog) aliasedBy(orders []Order, e Event) Event {
+	for i := range orders {
+		o := &orders[i]
+		if len(o.Names) > 0 && c.Binds(*o, e.ID) {
 			e.Names = withNames(e.Names, o.Names)
 		}
 		if b := o.Border; b != nil && b.By == ByName && c.Heir(b.Sides[0].Event) == e.ID {
@@ -203,13 +243,22 @@ func (c *Catalog) Closing(id ID) (Order, bool) { return c.Overlay().Closing(id) 
 // it could not be carried out, or a later ruling has joined what it held apart.
 func (v Overlay) Fruitless(r rules.Ruling) bool {
 	c := v.catalog
-	if len(r.Events) == 0 || r.Action == rules.Dismiss || !slices.Contains(c.Heard, r.Seq) || slices.Contains(c.Waiting, r.Seq) {
+	_, isHeard := slices.BinarySearch(c.Heard, r.Seq)
+	if len(r.Events) == 0 || r.Action == rules.Dismiss || !isHeard || slices.Contains(c.Waiting, r.Seq) {
 		return false
 	}
-	return !slices.ContainsFunc(c.Orders, func(o Order) bool {
+	return !slices.ContainsFunc(c.OrdersOf(r.Seq), func(o Order) bool {
 		holdsApart := o.Action == rules.Split || o.Action == rules.KeepApart
-		return o.Seq == r.Seq && (!holdsApart || v.Shown(o.Events[0]) != v.Shown(o.Events[1]))
+		return !holdsApart || v.Shown(o.Events[0]) != v.Shown(o.Events[1])
 	})
+}
+
+// OrdersOf returns the orders in force of one ruling.
+func (c *Catalog) OrdersOf(seq uint64) []Order {
+	from := func(seq uint64) int {
+		return sort.Search(len(c.Orders), func(i int) bool { return c.Orders[i].Seq >= seq })
+	}
+	return c.Orders[from(seq):from(seq+1)]
 }
 
 // Binds reports whether o rules on id, or on an event that id took in.

@@ -56,7 +56,7 @@ func (c *Catalog) View(r *rules.Rules) *View {
 	for _, id := range slices.Compact(ids) {
 		var parts []ViewEvent
 		for _, part := range overlay.Parts(id) {
-			e := c.Aliased(*cmp.Or(c.Find(part), &Event{ID: part}))
+			e := c.aliasedBy(overlay.OrdersOn(part), *cmp.Or(c.Find(part), &Event{ID: part}))
 			parts = append(parts, e.Viewed(kinds))
 		}
 		viewed := parts[0]

@@ -26,7 +26,7 @@ func (c *censuses) closeAsAStepDoes(in *Input) {
 	if apply(); c.scopes == nil {
 		c.scopes = map[uint64]func(*Evidence) catalog.Held{}
 	}
-	in.Seal = func(o catalog.Order, found *catalog.Catalog, _ Seen) {
+	in.Sealer = sealFunc(func(o catalog.Order, found *catalog.Catalog) {
 		if c.scopes[o.Seq] != nil {
 			return
 		}
@@ -40,5 +40,11 @@ func (c *censuses) closeAsAStepDoes(in *Input) {
 			return catalog.Held{Ruling: o.Seq, Entry: entry, Closed: slices.Contains(o.Events, entry)}
 		}
 		apply()
-	}
+	})
 }
+
+// sealFunc is a Sealer that judges the evidence at each closing.
+type sealFunc func(catalog.Order, *catalog.Catalog)
+
+func (f sealFunc) Seal(o catalog.Order, found catalog.Overlay, _ Seen) { f(o, found.Catalog()) }
+func (sealFunc) EndRun()                                               {}

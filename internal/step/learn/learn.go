@@ -58,8 +58,8 @@ type Input struct {
 	Counted map[catalog.ID]uint64
 	// Returned holds the Seq of each closing whose event has been ranked again, rising. Only Review reads it.
 	Returned []uint64
-	// Seal, unless nil, is told of each closing that comes into force, with the catalog as it is then. It adds to the Held of the evidence.
-	Seal func(catalog.Order, *catalog.Catalog, Seen)
+	// Sealer may be nil.
+	Sealer Sealer
 	// Reshaped are the latest merges and splits, oldest first. Only Review reads them.
 	Reshaped []Reshaping
 	// Held, unless nil, returns that of a report that is not among the evidence.
@@ -89,6 +89,15 @@ type Input struct {
 
 	// placeholders are those of the previous catalog.
 	placeholders []geo.Point
+}
+
+// Sealer fixes the scopes of closings.
+type Sealer interface {
+	// Seal is told of each closing that comes into force, with the catalog as it is then.
+	Seal(o catalog.Order, found catalog.Overlay, seen Seen)
+	// EndRun comes before and after anything but a closing changes how reports match, and before the evidence is read.
+	// The closings of one run find one scheme. It adds them to the Held of the evidence.
+	EndRun()
 }
 
 // Review returns the catalog that follows prev, given a uniform sample of the

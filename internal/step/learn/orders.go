@@ -58,25 +58,40 @@ func (d *draft) completeOrders() {
 			d.setOrders(d.Orders)
 		}
 		d.seal(d.Orders[i], Seen{})
+		d.endRun()
 	}
 }
 
 // seal has the step fix the scope of a closing that has none.
 func (d *draft) seal(o catalog.Order, seen Seen) {
-	if o.Closes() && d.in.Seal != nil {
-		d.in.Seal(o, &d.Catalog, seen)
+	if o.Closes() && o.Scope.Digest == 0 && d.in.Sealer != nil {
+		d.in.Sealer.Seal(o, d.Overlay(), seen)
+	}
+}
+
+func (d *draft) endRun() {
+	if d.in.Sealer != nil {
+		d.in.Sealer.EndRun()
 	}
 }
 
 // enact puts an order in force. Orders apply in the order of their rulings, whenever each was carried out.
 func (d *draft) enact(o catalog.Order) {
 	d.seal(o, Seen{})
+	d.addOrder(o)
+}
+
+// addOrder keeps the overlay where it can, since making that anew for each of many rulings takes quadratic time.
+func (d *draft) addOrder(o catalog.Order) {
+	isNewest := len(d.Orders) == 0 || d.Orders[len(d.Orders)-1].Seq <= o.Seq
+	if d.overlay != nil && isNewest && !o.Joins() && o.Action != rules.Split {
+		d.overlay.Append(o)
+		return
+	}
 	d.setOrders(append(d.Orders, o))
 }
 
-func (d *draft) hasOrders(seq uint64) bool {
-	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
-}
+func (d *draft) hasOrders(seq uint64) bool { return len(d.OrdersOf(seq)) > 0 }
 
 // announceJoin announces a merge that is about to be enacted.
 func (d *draft) announceJoin(o catalog.Order, cause ranking.Change) {
@@ -167,7 +182,7 @@ func (d *draft) closedApart(split catalog.Order) bool {
 func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
 	ruled := func(o catalog.Order) bool { return o.Seq == seq && (o.Action != rules.Split || o.Parts != nil) }
 	rejoined := func(o catalog.Order) bool { return o.Seq == seq && o.Rejoined }
-	orders := slices.Concat(filter(d.Undone, ruled), filter(d.Orders, rejoined))
+	orders := slices.Concat(filter(d.Undone, ruled), filter(d.OrdersOf(seq), rejoined))
 	d.Undone = slices.DeleteFunc(d.Undone, ruled)
 	for _, o := range orders {
 		asOne := d.Overlay()

@@ -19,36 +19,55 @@ import (
 func (d *draft) hearRulings() {
 	d.completeOrders()
 	d.retryWaiting()
-	var heard rules.Rules
+	d.endRun()
 	for i, r := range d.in.Rules.Rulings {
 		at, old := slices.BinarySearch(d.Heard, r.Seq)
 		if old {
-			heard.Rulings = append(heard.Rulings, r)
 			continue
 		}
-		before := heard.InForce()
-		heard.Rulings = append(heard.Rulings, r)
-		after := heard.InForce()
+		if mayReshape(r) {
+			d.endRun()
+		}
+		ended, begun := turnedBy(d.in.Rules.Rulings[:i+1])
 		d.Heard = slices.Insert(d.Heard, at, r.Seq)
 
 		cause, index := ranking.Change{Ruling: r.Seq, Action: string(r.Action), By: r.By}, len(d.changes)
 		d.changes = append(d.changes, as(ranking.Ruling, cause))
 		d.changes[index].From = r.Events
-		for _, gone := range missing(before, after) {
+		for _, gone := range ended {
 			d.retract(gone.Seq, cause)
 			if changesGazetteer(gone) {
 				d.in.Reread = true
 				d.unlearn(gone)
 			}
 		}
-		for _, come := range missing(after, before) {
+		for _, come := range begun {
 			d.in.Reread = d.in.Reread || changesGazetteer(come)
 			d.prepareFor(come, d.in.Rules.Rulings[i+1:], cause)
 			if note := d.try(come, cause); note != "" {
 				d.changes[index].Note = note
 			}
 		}
+		if mayReshape(r) {
+			d.endRun()
+		}
 	}
+	d.endRun()
+}
+
+// mayReshape reports whether hearing a ruling may read the evidence, or change how reports match in another way than a closing does.
+func mayReshape(r rules.Ruling) bool {
+	return !r.Action.ClearsLate() && r.Action != rules.Rename && r.Action != rules.Mute
+}
+
+// turnedBy returns the rulings that the last of some takes out of force, and those that it brings into force.
+func turnedBy(rulings []rules.Ruling) (ended, begun []rules.Ruling) {
+	last := len(rulings) - 1
+	if rulings[last].Action != rules.Undo {
+		return nil, rulings[last:]
+	}
+	before, after := (&rules.Rules{Rulings: rulings[:last]}).InForce(), (&rules.Rules{Rulings: rulings}).InForce()
+	return missing(before, after), missing(after, before)
 }
 
 var errWaiting = errors.New("it waits for a missing cloudlet that reports the event, or for enough reports of both parts")

@@ -141,8 +141,11 @@ func (d *draft) takeBack(seen Seen, cause ranking.Change) {
 // prepareFor goes before a ruling whose event is closed later in the same step. What the closing's author had not
 // seen, neither had the earlier one's. Its order would otherwise stay with an event that the closing then parts.
 func (d *draft) prepareFor(r rules.Ruling, later []rules.Ruling, cause ranking.Change) {
+	if r.Action.ClearsLate() || len(r.Events) == 0 || len(d.in.Reshaped) == 0 {
+		return
+	}
 	closing := d.closingOf(r.Events, later)
-	if closing == nil || r.Action.ClearsLate() {
+	if closing == nil {
 		return
 	}
 	for _, event := range r.Events {
@@ -182,7 +185,7 @@ func (d *draft) close(r rules.Ruling, cause ranking.Change) {
 	o.Events = append(o.Events, filter(offshoots, func(id catalog.ID) bool { return !slices.Contains(o.Events, id) })...)
 	o = d.completed(o, r)
 	d.seal(o, seen)
-	d.setOrders(append(d.Orders, o))
+	d.addOrder(o)
 }
 
 // mayHoldSpared reports whether an event may count reports that a closing spared, although the evidence gives them to the closed event.
@@ -197,6 +200,7 @@ func (d *draft) mayHoldSpared(id catalog.ID) bool {
 
 // putBack gives some events their former entries, and their IDs if they were merged away.
 func (d *draft) putBack(former []catalog.Event) {
+	d.endRun()
 	for _, e := range former {
 		d.undirect(e.ID)
 		d.remove(e.ID)

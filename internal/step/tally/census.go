@@ -56,6 +56,37 @@ func SpansOf(r *rules.Rules, cutAt func(time.Time) uint64) (spans []ranking.Cens
 // TakeCensus judges the reports of a span, of which rankings had counted those through seen. It is
 // given their votes as those rankings read them, and as they are read now. Those may be one window.
 func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Window) *Census {
+	return Matches{}.TakeCensus(span, j, seen, asSeen, now)
+}
+
+// Matches remembers the entries of one log's votes under the rules of one moment. The closings of one Learn
+// share their schemes, so with it their censuses match each vote once, and not once for each closing.
+type Matches map[matching]map[uint64]catalog.ID
+
+// matching is a scheme, and how the votes were read: as now, or else by the vocabulary seenBy.
+type matching struct {
+	scheme *Scheme
+	asNow  bool
+	seenBy string
+}
+
+func (m Matches) entries(how matching, w *Window) func(*Vote) catalog.ID {
+	if m[how] == nil {
+		m[how] = map[uint64]catalog.ID{}
+	}
+	known := m[how]
+	return func(v *Vote) catalog.ID {
+		entry, isKnown := known[v.Seq]
+		if !isKnown {
+			entry = how.scheme.matcher.Entry(&v.Features, w.Site)
+			known[v.Seq] = entry
+		}
+		return entry
+	}
+}
+
+// TakeCensus is the function of that name.
+func (m Matches) TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Window) *Census {
 	c := &Census{Census: span, labels: make([]uint16, span.Through-span.After)}
 	labelOf, devices := map[catalog.Held]uint16{{Ruling: span.Ruling}: 0}, map[uint32]bool{}
 	senders := map[uint64]uint32{}
@@ -75,11 +106,10 @@ func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Wind
 			}
 		}
 	}
-	each(asSeen, func(v *Vote) catalog.Held {
-		return j.under(j.before, &Judged{Features: &v.Features, Site: asSeen.Site})
-	})
+	before, after := m.entries(matching{j.before, asSeen == now, span.SeenBy}, asSeen), m.entries(matching{j.after, true, ""}, now)
+	each(asSeen, func(v *Vote) catalog.Held { return j.holding(before(v)) })
 	each(now, func(v *Vote) catalog.Held {
-		return j.settle(c.held(span.Ruling, v.Seq), &Judged{Features: &v.Features, Site: now.Site}, v.Seq <= seen)
+		return j.settle(c.held(span.Ruling, v.Seq), func() catalog.ID { return after(v) }, v.Seq <= seen)
 	})
 	c.devices, c.Reporters = slices.Sorted(maps.Keys(devices)), c.standing(senders, j.after, now)
 	return c

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -89,4 +90,21 @@ func TestACensusGainsNoReportFromBeforeItsWindow(t *testing.T) {
 			t.Errorf("with a window of %d it gains %d reports, want %d", window, len(got), want)
 		}
 	}
+}
+
+func TestCensusesThatShareTheirMatchesEqualThoseTakenAlone(t *testing.T) {
+	before, after := twoEventsUnder(t), twoEvents(t)
+	rapid.Check(t, func(t *rapid.T) {
+		w, matches := drawWindow(t), Matches{}
+		for ruling, closes := range []catalog.ID{1, 2, 1} {
+			span, seen := ranking.Census{Ruling: uint64(ruling + 1), Through: rapid.Uint64Range(0, uint64(len(w.Votes))).Draw(t, "through")}, rapid.Uint64Range(0, 200).Draw(t, "seen")
+			part, j := &Window{Cuts: span.Cuts(), Votes: w.Votes}, Judgement{span.Ruling, []catalog.ID{closes}, before, after}
+			if got, want := matches.TakeCensus(span, j, seen, part, part), TakeCensus(span, j, seen, part, part); !reflect.DeepEqual(got, want) {
+				t.Fatalf("the census is %+v, and alone it is %+v", got, want)
+			}
+		}
+		if len(matches) != 2 || len(matches[matching{before, true, ""}]) > len(w.Votes) {
+			t.Fatalf("it has matched under %d schemes", len(matches))
+		}
+	})
 }

@@ -38,7 +38,7 @@ type Judgement struct {
 // Schemes parses each set of entries once, under one version of the rules. It is safe for concurrent use.
 type Schemes struct {
 	rules *rules.Rules
-	// parsed holds a func() (*Scheme, error) for each digest.
+	// parsed holds a func() (*Scheme, error) for each digest, and for the Identity of each set, which spares working that out again.
 	parsed *sync.Map
 }
 
@@ -47,7 +47,11 @@ func NewSchemes(r *rules.Rules) Schemes { return Schemes{r, &sync.Map{}} }
 
 // Parse is ParseScheme.
 func (s Schemes) Parse(set entries.Set) (*Scheme, error) {
-	parse, _ := s.parsed.LoadOrStore(set.Digest(), sync.OnceValues(func() (*Scheme, error) { return ParseScheme(s.rules, set) }))
+	parse, isKnown := s.parsed.Load(set.Identity())
+	if !isKnown {
+		parse, _ = s.parsed.LoadOrStore(set.Digest(), sync.OnceValues(func() (*Scheme, error) { return ParseScheme(s.rules, set) }))
+		s.parsed.Store(set.Identity(), parse)
+	}
 	return parse.(func() (*Scheme, error))()
 }
 
@@ -81,21 +85,20 @@ func (r *Judged) entryIn(s *Scheme) catalog.ID {
 
 // Held returns the entry that had a report at the ruling. seen says whether a ranking had had the report to count.
 func (j Judgement) Held(r *Judged, seen bool) catalog.Held {
-	return j.settle(j.under(j.before, r), r, seen)
+	return j.settle(j.holding(r.entryIn(j.before)), func() catalog.ID { return r.entryIn(j.after) }, seen)
 }
 
-func (j Judgement) under(s *Scheme, r *Judged) catalog.Held {
-	entry := r.entryIn(s)
+func (j Judgement) holding(entry catalog.ID) catalog.Held {
 	return catalog.Held{Ruling: j.ruling, Entry: entry, Closed: slices.Contains(j.closes, entry)}
 }
 
 // settle takes where the ruling found a report. That stands if a commander could have seen it there.
 // Any other report goes by the later scheme, which has learnt from it.
-func (j Judgement) settle(found catalog.Held, r *Judged, seen bool) catalog.Held {
+func (j Judgement) settle(found catalog.Held, entryAfter func() catalog.ID, seen bool) catalog.Held {
 	if shown := seen && found.Entry != 0; shown || found.Closed {
 		return found
 	}
-	if later := j.under(j.after, r); later.Entry != 0 {
+	if later := j.holding(entryAfter()); later.Entry != 0 {
 		return later
 	}
 	return found
