@@ -1,11 +1,16 @@
 package cloudlet
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"crest/internal/base/durable"
 	"crest/internal/base/entries"
@@ -24,7 +29,7 @@ func (f censusFiles) path(scope entries.Digest) string {
 	return filepath.Join(f.log.Dir(), censusFolder, fmt.Sprintf("%016x", uint64(scope)))
 }
 
-// Census is as in rounds.Log.
+// Census returns nil for one that is lost, or is of other reports.
 func (f censusFiles) Census(scope entries.Digest) *tally.Census {
 	data, _ := os.ReadFile(f.path(scope))
 	record := readBound(wire.NewReader(data), f.log)
@@ -34,19 +39,26 @@ func (f censusFiles) Census(scope entries.Digest) *tally.Census {
 	return nil
 }
 
-// KeepCensus is as in rounds.Log.
-func (f censusFiles) KeepCensus(scope entries.Digest, census *tally.Census) {
-	if err := f.write(scope, census); err != nil {
-		slog.Warn("cannot keep which reports a ruling closed; the hub will send its scope again", "ruling", census.Ruling, "error", err)
+// keep makes some censuses durable. It writes them side by side, since syncs that overlap share one flush of the disk.
+func (f censusFiles) keep(censuses tally.Censuses) {
+	const atOnce = 64
+	if len(censuses) == 0 {
+		return
+	}
+	var writing errgroup.Group
+	writing.SetLimit(atOnce)
+	err := durable.MakeDir(filepath.Dir(f.path(0)))
+	for _, scope := range slices.Sorted(maps.Keys(censuses)) {
+		writing.Go(func() error { return f.write(scope, censuses[scope]) })
+	}
+	if err := cmp.Or(err, writing.Wait()); err != nil {
+		slog.Warn("cannot keep which reports a ruling closed; the hub will send its scope again", "error", err)
 	}
 }
 
 func (f censusFiles) write(scope entries.Digest, census *tally.Census) error {
 	file, err := bound(f.log, max(census.Through, census.Late.Through), census.Write)
 	if err != nil {
-		return err
-	}
-	if err := durable.MakeDir(filepath.Dir(f.path(scope))); err != nil {
 		return err
 	}
 	return durable.WriteFile(f.path(scope), file)

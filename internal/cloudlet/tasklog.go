@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/base/contain"
+	"crest/internal/base/entries"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
@@ -22,7 +23,18 @@ type taskLog struct {
 	*bookFile
 	u     *uplink
 	cutAt func(time.Time) (uint64, error)
+	// taken holds the censuses that are written when the work ends.
+	taken tally.Censuses
 }
+
+func (l taskLog) Census(scope entries.Digest) *tally.Census {
+	if census := l.taken[scope]; census != nil {
+		return census
+	}
+	return l.censusFiles.Census(scope)
+}
+
+func (l taskLog) KeepCensus(scope entries.Digest, census *tally.Census) { l.taken[scope] = census }
 
 func (l taskLog) CutAt(t time.Time) (uint64, error) { return l.cutAt(t) }
 
@@ -47,7 +59,9 @@ func (u *uplink) withLog(ctx context.Context, under *rules.Rules, work func(roun
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	cutAt := func(t time.Time) (uint64, error) { return u.time.AgeCutAt(ctx, t, under.Settings.Epoch()) }
-	return contain.Run(func() error { return work(u.keeping(taskLog{censusFiles{u.log}, &u.book, u, cutAt})) })
+	log := taskLog{censusFiles{u.log}, &u.book, u, cutAt, tally.Censuses{}}
+	defer log.keep(log.taken)
+	return contain.Run(func() error { return work(u.keeping(log)) })
 }
 
 // takeNotes labels the reports by the rankings that the hub has told of, or else asks it to tell of them again.

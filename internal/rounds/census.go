@@ -92,10 +92,10 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 	if err != nil {
 		return nil, err
 	}
-	censuses, matches := tally.Censuses{}, tally.Matches{}
+	censuses, shared := tally.Censuses{}, sharedWork{tally.Matches{}, map[touchesOf]ranking.Census{}}
 	for _, closing := range needs {
 		digest := closing.Scope.Digest
-		census, err := r.census(t, closing, cuts, schemes, matches, log)
+		census, err := r.census(t, closing, cuts, schemes, shared, log)
 		if err == nil && census != nil {
 			r.closed.censuses[0][digest] = census
 			census, err = r.withLate(census, t, closing, late, schemes, log)
@@ -115,8 +115,30 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 	return lacks, nil
 }
 
+// sharedWork is what the censuses of one task need not each do again for every vote.
+type sharedWork struct {
+	matches tally.Matches
+	// checked gives the stretch of the log whose touches have been required.
+	checked map[touchesOf]ranking.Census
+}
+
+type touchesOf struct {
+	heard  uint64
+	seenBy string
+}
+
+// unchecked returns the part of a span whose touches have yet to be required, and notes that they now will be.
+func (s sharedWork) unchecked(of touchesOf, span ranking.Census) ranking.Cuts {
+	done := s.checked[of]
+	if goesOn := done.After <= span.After && span.After <= done.Through; !goesOn {
+		done = ranking.Census{After: span.After, Through: span.After}
+	}
+	s.checked[of] = ranking.Census{After: done.After, Through: max(done.Through, span.Through)}
+	return ranking.Census{After: min(done.Through, span.Through), Through: span.Through}.Cuts()
+}
+
 // census returns nil if it has yet to be taken, and the scope has not come.
-func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, matches tally.Matches, log Log) (*tally.Census, error) {
+func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, shared sharedWork, log Log) (*tally.Census, error) {
 	digest := closing.Scope.Digest
 	if census := cmp.Or(r.closed.censuses[0][digest], r.closed.censuses[1][digest]); census != nil {
 		return census, nil
@@ -150,12 +172,13 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 		asSeen, err = log.Window(nil, tally.ReaderBy(t.Rules, former.shared), span.Cuts())
 	}
 	if err == nil && judgement.IsOfParts() {
-		err = r.touches.require(scope.Heard, t.Rules, nil, now, asSeen)
+		rest := shared.unchecked(touchesOf{scope.Heard, span.SeenBy}, span)
+		err = r.touches.require(scope.Heard, t.Rules, nil, now.Within(rest), asSeen.Within(rest))
 	}
 	if err != nil {
 		return nil, err
 	}
-	census := matches.TakeCensus(span, judgement, scope.Seen, asSeen, now)
+	census := shared.matches.TakeCensus(span, judgement, scope.Seen, asSeen, now)
 	log.KeepCensus(digest, census)
 	return census, nil
 }

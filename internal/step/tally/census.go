@@ -115,6 +115,13 @@ func (m Matches) TakeCensus(span ranking.Census, j Judgement, seen uint64, asSee
 	return c
 }
 
+// Within returns the part of a window that lies within other cuts.
+func (w *Window) Within(cuts ranking.Cuts) *Window {
+	part := *w
+	part.Cuts = cuts
+	return &part
+}
+
 // standing counts the devices of those senders who still had a closed report at the ruling.
 func (c *Census) standing(senders map[uint64]uint32, s *Scheme, w *Window) uint64 {
 	if len(senders) == 0 {
