@@ -122,7 +122,8 @@
 //   - If more than three cloudlets on shared lines are late, the step waits up to 4 s while their packets still come, unless they
 //     are silent and at most a fortieth of the fleet.
 //   - If half of the fleet is late, or has just left, the step waits 2.5 s or two round trips, and up to an epoch more while
-//     answers still come or budgets hold them back.
+//     answers still come, budgets hold them back, or they take the censuses of many closings.
+//   - After two answers about one epoch that the hub cannot use, a cloudlet counts as away for that epoch (unusable.go).
 //   - If the hub was down, or is over 10 s behind, the newest epoch goes first. Missed epochs from the last 288 epochs or half
 //     hour follow.
 //   - Every saved report counts. If no ranking has counted a report at half its value or more, the report's epoch joins the

@@ -13,6 +13,8 @@
 // windows. With over 100 districts it runs 35 s before the end. After an earlier start, a second `Learn`, marked `"second":
 // true`, adds any event that has surged since (second.go).
 //
+// A sample that follows Learn's plan is thinned to a cap, so no surge makes a step longer (planned.go).
+//
 // # Guards and what is unresolved
 //
 // A square full of unrelated troubles is always heavy, so `Learn` divides it into smaller squares, from 110 km down to 210 m. A
