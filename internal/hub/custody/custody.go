@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -124,8 +125,9 @@ func (d *Desk) settle(ctx context.Context, latest *ranking.Ranking) error {
 	next := s.decide(settled)
 	d.inquire(next, latest)
 	d.gather(ctx, s.errands(next))
-	if !d.makeReady(ctx, next, open) {
-		return nil
+	next = s.withReadyCarriers(settled, next, func(carrier string, runs report.Runs) (int64, error) { return d.makeReady(ctx, carrier, runs, open) })
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The term has ended.
 	}
 	if next = joined(next); slices.Equal(next, joined(settled)) {
 		return nil
@@ -237,28 +239,19 @@ func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
 	}
 }
 
-// makeReady gives each Until that is zero, and reports whether all the carriers have answered.
-func (d *Desk) makeReady(ctx context.Context, all []ledger.Custody, open int64) bool {
+// makeReady has a carrier put some copies into its window, and returns the last epoch in which they all count.
+func (d *Desk) makeReady(ctx context.Context, carrier string, runs report.Runs, open int64) (until int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readyPatience)
 	defer cancel()
 	d.mu.Lock()
-	links := maps.Clone(d.links)
+	l := d.links[carrier]
 	d.mu.Unlock()
-	unready := slices.DeleteFunc(slices.Clone(all), func(c ledger.Custody) bool { return c.Until != 0 })
-	for carrier, runs := range runsBy(unready, func(c ledger.Custody) string { return c.Carrier }) {
-		data, err := links[carrier].asker.Ask(ctx, dispatch.Holdings, holding.Question{Ready: runs, Epoch: open}.Encode())
-		answer, malformed := holding.DecodeAnswer(data)
-		if err != nil || malformed != nil {
-			slog.Warn("a cloudlet cannot count its carried reports yet", "cloudlet", carrier, "error", err)
-			return false
-		}
-		for i, c := range all {
-			if c.Until == 0 && c.Carrier == carrier {
-				all[i].Until = answer.Until
-			}
-		}
+	data, err := l.asker.Ask(ctx, dispatch.Holdings, holding.Question{Ready: runs, Epoch: open}.Encode())
+	answer, malformed := holding.DecodeAnswer(data)
+	if err = cmp.Or(err, malformed); err != nil {
+		slog.Warn("a cloudlet cannot count its carried reports yet", "cloudlet", carrier, "error", err)
 	}
-	return true
+	return answer.Until, err
 }
 
 func runsBy(all []ledger.Custody, cloudletOf func(ledger.Custody) string) map[string]report.Runs {
