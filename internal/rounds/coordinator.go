@@ -98,6 +98,8 @@ type LinkState struct {
 type Coordinator struct {
 	// heldBack are the peers of which that is true.
 	heldBack []*peer
+	// spanned has, by epoch, the cloudlets that its rules span, as far as this review has asked.
+	spanned map[int64][]string
 
 	config      Config
 	settings    rules.Settings

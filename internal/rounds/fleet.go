@@ -37,10 +37,11 @@ func (m Member) mayCount(epoch int64) bool {
 // has been retired stays a member, since earlier epochs still account for it.
 func (c *Coordinator) SetFleet(fleet []Member) {
 	c.Close() // a step depends on who is absent, and on its producers' budgets
+	c.spanned = map[int64][]string{}
 	for _, member := range fleet {
 		p := c.byID[member.ID]
 		if p == nil {
-			p = &peer{epochs: map[int64]*knowledge{}}
+			p = &peer{epochs: map[int64]*knowledge{}, isSpannedIn: c.spans(member.ID)}
 			c.peers, c.byID[member.ID] = append(c.peers, p), p
 		}
 		p.Member = member

@@ -41,6 +41,8 @@ type peer struct {
 	// heldBack, unless empty, is why it counts as missing until its carried reports are its own again. awayAt is when it last could not have said that it has them.
 	heldBack ranking.Reason
 	awayAt   time.Time
+	// isSpannedIn, if set, is true of the epochs whose rules would count some of its reports nowhere.
+	isSpannedIn func(epoch int64) bool
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
@@ -179,6 +181,9 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 	}
 	if p.heldBack != "" {
 		return p.heldBack
+	}
+	if p.isSpannedIn != nil && p.isSpannedIn(epoch) {
+		return ranking.Unreachable
 	}
 	if k := p.epochs[epoch]; k != nil && k.refusal != "" {
 		return k.refusal

@@ -11,6 +11,7 @@ import (
 // again. A phone would otherwise count twice: by a copy at the carrier, and by a later report at home.
 // It waits no longer than the hubs should take to settle that.
 func (c *Coordinator) holdBackReturning() {
+	clear(c.spanned)
 	if c.config.Returning == nil {
 		return
 	}
@@ -36,5 +37,18 @@ func (c *Coordinator) holdBackReturning() {
 		} else if !c.reached(p.awayAt.Add(recent + 2*c.settings.Epoch())) {
 			p.heldBack = ranking.Unreachable
 		}
+	}
+}
+
+// spans returns a test for the epochs whose rules give a carrier more of a cloudlet's reports than that holds. The cloudlet
+// is missing from those however long the hubs take to settle it, since the reports between the copies would count nowhere.
+func (c *Coordinator) spans(id string) func(epoch int64) bool {
+	return func(epoch int64) bool {
+		spanned, isKnown := c.spanned[epoch]
+		if !isKnown {
+			spanned = c.config.Ledger.RulesFor(epoch).Spanned()
+			c.spanned[epoch] = spanned
+		}
+		return slices.Contains(spanned, id)
 	}
 }

@@ -49,3 +49,27 @@ func TestNoRankingIsCompleteWhileCarriedReportsAreInTransit(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestACloudletIsMissingFromJustTheEpochsWhoseRulesSpanItsReports(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.runUntil(15 * time.Second)
+	f.amend(func(r *rules.Rules) {
+		r.Carried = []rules.Carried{{Run: report.Run{First: report.OriginID{Producer: "p1", Counter: 1}, Count: 5}, CountedBy: "p0", Spans: true}}
+	})
+	f.runUntil(125 * time.Second)
+	f.amend(func(r *rules.Rules) { r.Carried = nil })
+	f.runUntil(155 * time.Second)
+	first, withheld := f.settings.EpochOf(benchStart), 0
+	for epoch := range int64(15) {
+		isSpanned := len(f.ledger.RulesFor(first+epoch).Carried) > 0
+		if counts(f.newest(epoch), "p1") == isSpanned {
+			t.Errorf("epoch %d has %+v", epoch, f.newest(epoch))
+		}
+		if isSpanned {
+			withheld++
+		}
+	}
+	if withheld < 10 {
+		t.Errorf("only %d epochs span it", withheld)
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type custodyFact struct {
 	All       []Custody `json:"all"`
 	At        time.Time `json:"at"`
 	FromEpoch int64     `json:"from_epoch"`
+	// MindsSpans is false in the facts of earlier releases, whose editions must stay as they were.
+	MindsSpans bool `json:"minds_spans,omitempty"`
 }
 
 type custodyMemory struct {
@@ -75,7 +78,7 @@ func (l *Ledger) Custody(at time.Time) (all []Custody, open int64) {
 // to their first cloudlet count there in every later revision too, as if they had never been carried,
 // unless that cloudlet lacked them at the time.
 func (l *Ledger) SetCustody(all []Custody, at time.Time) error {
-	_, err := l.submit(command{Custody: &custodyFact{All: all, At: at}})
+	_, err := l.submit(command{Custody: &custodyFact{All: all, At: at, MindsSpans: true}})
 	return err
 }
 
@@ -133,22 +136,23 @@ func (m *memory) absorbCustody(f *custodyFact) {
 			continue
 		}
 		was := m.editions[m.revisedEdition(i)]
+		carried := withoutSpans(was.rules.Carried, f.All, e.from)
 		moving := slices.DeleteFunc(slices.Clone(was.rules.Moving), func(r report.Run) bool { return arrived.Within(r).Count() == r.Count })
 		// Copies that came home later lie beyond the cuts of this edition's epochs.
 		lackedThen := runsOf(f.All, func(c Custody) bool { return e.from < c.BackIn || c.Home == HomeLacksThem && c.Moving })
-		for _, c := range was.rules.Carried {
+		for _, c := range carried {
 			if c.IsAway() && len(lackedThen.Within(c.Run)) > 0 {
 				moving = moving.Union(report.Runs{c.Run})
 			}
 		}
 		// Copies that are still on their way count beside their cloudlet only in rankings that say so.
-		if left := notAtHome(was.rules.Carried, home.Without(moving)); !was.carries(left, moving) {
+		if left := notAtHome(carried, home.Without(moving)); !was.carries(left, moving) {
 			revised[i] = len(m.editions)
 			m.editions = append(m.editions, was.withCarried(left, moving, f.FromEpoch))
 		}
 	}
 	moving := runsOf(f.All, func(c Custody) bool { return c.Moving })
-	if carried := carriedBy(f.All); len(m.editions) > before || !newest.carries(carried, moving) {
+	if carried := carriedBy(f.All, f.MindsSpans); len(m.editions) > before || !newest.carries(carried, moving) {
 		m.editions = append(m.editions, newest.withCarried(carried, moving, f.FromEpoch))
 	}
 	m.custody = custodyMemory{f.All, revised}
@@ -176,13 +180,14 @@ func (e *edition) withCarried(carried []rules.Carried, moving report.Runs, from 
 }
 
 // carriedBy returns what the rules must say. Every cloudlet gets that, so while the first cloudlet
-// is away and counts nothing, one entry spans the reports between two runs too.
-func carriedBy(all []Custody) (carried []rules.Carried) {
+// is away, one entry spans the reports between two runs too. The rounds leave that cloudlet out until no entry does.
+func carriedBy(all []Custody, mindsSpans bool) (carried []rules.Carried) {
 	for i, c := range all {
 		switch {
 		case c.Carrier == "" && !c.Faded && c.Aged == 0:
 		case i > 0 && all[i-1].leadsTo(c):
 			last := &carried[len(carried)-1]
+			last.Spans = last.Spans || mindsSpans && last.End() != c.First
 			last.Count = c.End().Counter - last.First.Counter
 		case c.Carrier == "" && c.Aged > 0:
 			carried = append(carried, rules.Carried{Run: c.Run, CountedBy: c.First.Producer, Aged: c.Aged})
@@ -197,6 +202,34 @@ func (c Custody) leadsTo(next Custody) bool {
 	sameBoot := c.First.Producer == next.First.Producer && c.First.Boot == next.First.Boot
 	nothingBetween := c.End() == next.First || c.Home == HomeAway && !c.Faded && (c.Carrier != "" || c.Aged == 0)
 	return sameBoot && nothingBetween && c.Carrier == next.Carrier && c.Faded == next.Faded && c.Aged == next.Aged
+}
+
+// checkSpans refuses a ranking that lists a cloudlet which its rules span. The rounds made it just as those changed.
+func (e Entry) checkSpans() error {
+	spanned := e.Rules.Spanned()
+	if i := slices.IndexFunc(e.Ranking.Producers, func(p ranking.Producer) bool { return slices.Contains(spanned, p.ID) }); i >= 0 {
+		return fmt.Errorf("%w: a carrier still counts for %s", ErrStale, e.Ranking.Producers[i].ID)
+	}
+	return nil
+}
+
+// withoutSpans cuts each entry that spans down to the copies which its first cloudlet lacked in an epoch, once that cloudlet has said which it has.
+func withoutSpans(carried []rules.Carried, all []Custody, epoch int64) (exact []rules.Carried) {
+	if !slices.ContainsFunc(carried, func(c rules.Carried) bool { return c.Spans }) {
+		return carried
+	}
+	away := runsOf(all, func(c Custody) bool { return c.Home == HomeAway })
+	lacked := runsOf(all, func(c Custody) bool { return c.Home == HomeLacksThem || epoch < c.BackIn })
+	for _, c := range carried {
+		if !c.Spans || len(away.Within(c.Run)) > 0 {
+			exact = append(exact, c)
+			continue
+		}
+		for _, run := range lacked.Within(c.Run) {
+			exact = append(exact, rules.Carried{Run: run, CountedBy: c.CountedBy})
+		}
+	}
+	return exact
 }
 
 // notAtHome returns the entries that give none of those reports to a carrier.

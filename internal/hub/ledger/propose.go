@@ -54,6 +54,9 @@ func (l *Ledger) Commit(e Entry) error {
 }
 
 func (l *Ledger) commandFor(e Entry) (*stepCommand, error) {
+	if err := e.checkSpans(); err != nil {
+		return nil, err
+	}
 	e.Step.Rules = l.Version(e.Rules)
 	m, content, err := l.contentUnless(e, func(m *memory) error { return m.checkStep(&e.Step, new(publishedFact)) })
 	if err != nil {

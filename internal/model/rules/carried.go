@@ -16,6 +16,18 @@ type Carried struct {
 	CountedBy string `json:"counted_by"`
 	// Aged is how many epochs of their window had passed when their first cloudlet saved them anew. CountedBy is then that cloudlet.
 	Aged uint64 `json:"aged,omitempty"`
+	// Spans means that the run has reports of which the carrier holds no copy. Only the hubs' ledger knows that.
+	Spans bool `json:"-"`
+}
+
+// Spanned names the cloudlets of whose own reports the rules would count some nowhere. No ranking by them may list those.
+func (r *Rules) Spanned() (cloudlets []string) {
+	for _, c := range r.Carried {
+		if c.Spans && !slices.Contains(cloudlets, c.First.Producer) {
+			cloudlets = append(cloudlets, c.First.Producer)
+		}
+	}
+	return cloudlets
 }
 
 // IsAway reports whether a carrier counts the run.
