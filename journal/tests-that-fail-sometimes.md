@@ -68,3 +68,10 @@ Each ran once. A machine that is starved three times as badly can still fail tho
 - **The admin was stuck.** It asked for a photo that a restore had lost. The gallery waited a second for that photo, and the API then asked the leader and had it wait again. So the 404 always came after the client's 2 s, and the client retried until the faults ended. One of the nine runs showed the same.
   The gallery no longer waits for an unlisted photo, since the API's second look does that job. The test is unchanged.
 - **One of the nine broke `exact` and `asked`, and is not traced.** In one partial ranking, two reports of one phone at p001 did not count, where the judge expected them. Both were among ten that p000 was then counting for p001, as carried copies. `crest verify` passed that ranking, so either the copies had not reached p000's cut, or the judge is wrong about them.
+
+## That torture again
+
+The wrong ranking was real: [a rule that spans uncarried reports](bugs/bug-span-drops-uncarried-reports.md). The failure of `TestFromADrillToAStorm` was real too: [a race for the trace](bugs/bug-restore-overwrites-the-trace.md).
+
+The same torture then ran 15 times, three at once on eight cores that other work shared. Twelve kept every promise. The three that ran at a load of over 200 all broke `counted` and `recovers`, and nothing else.
+In the one whose logs were read, the leader took 1 to 4 s for each step of a 1 s epoch, for 100 s. Its backlog grew meanwhile, and was shrinking fast when the torture's two minutes of patience ended. So no hub was stuck, but a machine that is starved so badly still fails this test.
