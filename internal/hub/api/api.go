@@ -117,6 +117,8 @@ type Options struct {
 	Upgrades  Upgrades
 	// Operations is nil at a node that works by itself, and in an operation that has ended.
 	Operations Operations
+	// Running, in an operation that has ended, is the running one's ledger. Photos are hidden there, for all operations.
+	Running *ledger.Ledger
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
 	HubURLs map[string]string
 	// Dir is the folder of the hub's state, whose disk the status describes.

@@ -102,6 +102,7 @@ func (s *server) sayFreshness(next http.Handler) http.Handler {
 		f, h := s.freshness(s.hubState()), w.Header()
 		h.Set("Crest-Hub", f.Hub)
 		h.Set("Crest-Fresh", strconv.FormatBool(f.Fresh && s.withheld() == nil))
+		h.Del("Crest-Exercise") // An ended operation's reply has passed through the running one's.
 		if s.isDrill() {
 			h.Set("Crest-Exercise", "true")
 		}

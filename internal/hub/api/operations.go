@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -84,12 +85,15 @@ var readableAfterItsEnd = []string{
 	"photos", "timeline", "rulings", "hidings", "notices", "steps", "rules", "losses",
 }
 
+// hidingPath is all that can be changed in an ended operation.
+var hidingPath = regexp.MustCompile(`^photos/[^/]+/(un)?hide$`)
+
 // inOperation serves /v1/operations/NAME/PATH as the named operation serves /v1/PATH. Any other request goes to next.
 func (s *server) inOperation(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rest, isUnder := strings.CutPrefix(r.URL.Path, "/v1/operations/")
 		name, path, hasPath := strings.Cut(rest, "/")
-		if !isUnder || !hasPath || s.Operations == nil || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		if !isUnder || !hasPath || s.Operations == nil || r.Method != http.MethodGet && r.Method != http.MethodHead && !hidingPath.MatchString(path) {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
@@ -34,13 +36,13 @@ func photoLinks(ids []string) []ranking.Photo {
 // shownPhoto returns the ID in a request's path, unless that photo is hidden.
 func (s *server) shownPhoto(r *http.Request) (string, error) {
 	id := r.PathValue("id")
-	if s.Ledger.Hidden(id) || s.Provisional && s.hasHiddenLook(id) {
+	if s.Ledger.Hidden(id) || (s.Provisional || s.Running != nil) && s.hasHiddenLook(id) {
 		return "", surelyNotFound("a commander has hidden this photo; one can show it again from the event's page")
 	}
 	return id, nil
 }
 
-// hasHiddenLook serves a node that makes its own previews, which have other IDs than the hubs'.
+// hasHiddenLook serves a node that makes its own previews, which have other IDs than the hubs', and an ended operation, whose photo may have been sent again.
 func (s *server) hasHiddenLook(preview string) bool {
 	var id photo.ID
 	looksHidden := func(item *ledger.Item) bool { return s.looksHidden(item.Photo.Shot) }
@@ -141,7 +143,8 @@ func (s *server) hidePhoto(hidden bool) handler {
 				return photoFailure(err)
 			}
 		}
-		if err := s.ledgerFor(r).HidePhoto(id, holderOf(r).Author(asked.By), hidden, s.Now()); err != nil {
+		book := cmp.Or(s.Running, s.Ledger).As(access.WarrantOf(r.Context()))
+		if err := book.HidePhoto(id, holderOf(r).Author(asked.By), hidden, s.Now()); err != nil {
 			return err
 		}
 		return writeJSON(w, http.StatusOK, map[string]bool{"hidden": hidden})

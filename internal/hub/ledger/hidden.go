@@ -101,6 +101,18 @@ func (l *Ledger) HideAsIn(list hidden.List) {
 	}
 }
 
+// HideAs has an ended operation's ledger take in the photos that have since been hidden, or shown again.
+func (l *Ledger) HideAs(running *Ledger) {
+	now := running.view()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m := &l.mem
+	m.hiddenShots = union(m.hiddenShots, now.hiddenShots, shotKey)
+	for _, h := range union(m.hidings, now.hidings, Hiding.key)[len(m.hidings):] {
+		m.absorbHiding(h)
+	}
+}
+
 // shotOf returns the shot of the preview with an ID, or none.
 func (m *memory) shotOf(text string) []photo.Shot {
 	var id photo.ID

@@ -1,7 +1,7 @@
   /v1/operations:
     get:
       summary: Every operation, the running one last
-      description: "Put /v1/operations/NAME in the place of /v1 to read an operation's rankings, events, incidents, calls and decisions, also after its end."
+      description: "Put /v1/operations/NAME in the place of /v1 to read an operation's rankings, events, incidents, calls and decisions, also after its end, or to hide one of its photos."
       x-role: viewer
       responses:
         "200":
