@@ -66,10 +66,12 @@ func operationExportCommand(hub *hubFlags) *cobra.Command {
 				return fmt.Errorf("cannot write %s: %w", folder, errors.Unwrap(err))
 			}
 			defer os.RemoveAll(draft)
+			var unfetched int
 			o, err := persist(cmd.Context(), hub, func(c *client.Client) (operation.Listed, error) {
 				all, err := c.Operations(cmd.Context())
 				if i := slices.IndexFunc(all, func(o operation.Listed) bool { return strings.EqualFold(o.Name, args[0]) }); i >= 0 {
-					return all[i], c.ExportOperation(cmd.Context(), all[i], draft, redacted)
+					unfetched, err = c.ExportOperation(cmd.Context(), all[i], draft, redacted)
+					return all[i], err
 				} else if err == nil {
 					err = &client.Error{Message: fmt.Sprintf("there is no operation named %q; `crest operation list` shows them", args[0])}
 				}
@@ -81,7 +83,10 @@ func operationExportCommand(hub *hubFlags) *cobra.Command {
 			if _ = os.Remove(folder); os.Rename(draft, folder) != nil { // It is empty, if it is there.
 				return fmt.Errorf("cannot put the export at %s; name another folder", folder)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %q to %s, %s.\n", o.Name, folder, map[bool]string{true: "as a viewer sees it", false: "whole. It has callers' words and numbers, so keep it private"}[redacted])
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %q to %s%s.\n", o.Name, folder, map[bool]string{true: ", as a viewer sees it", false: ". It has callers' words and numbers, so keep it private"}[redacted])
+			if unfetched > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "It lacks %d possible pleas, whose texts never left their cloudlets. Any that were carried on are in the next operation.\n", unfetched)
+			}
 			return nil
 		},
 	}

@@ -1,7 +1,12 @@
 package outage
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -38,5 +43,23 @@ func TestAnEndedOperationHidesPhotosAndIsNoExercise(t *testing.T) {
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK || reply.Header.Get("Crest-Exercise") != "" {
 		t.Errorf("a real operation's calls come with %d and %v", reply.StatusCode, reply.Header)
+	}
+}
+
+func TestAnExportSaysWhichPossiblePleasItLacks(t *testing.T) {
+	r := start(t, plan{})
+	all, folder := len(r.unsure(0)), filepath.Join(t.TempDir(), "export")
+	r.awaitUnfetched(all)
+	r.settled()
+	r.crest("operation", "start", "storm", "--carry")
+	r.crest("operation", "export", "unnamed", folder)
+	var about struct {
+		Lacks int `json:"unfetched_possible_pleas"`
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "operation.json"))
+	r.must(errors.Join(err, json.Unmarshal(text, &about)))
+	text, err = os.ReadFile(filepath.Join(folder, "calls.jsonl"))
+	if has := bytes.Count(text, []byte("\n")); err != nil || has+about.Lacks != all {
+		t.Errorf("of %d, it has %d and says that it lacks %d: %v", all, has, about.Lacks, err)
 	}
 }

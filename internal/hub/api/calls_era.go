@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -9,9 +8,10 @@ import (
 	"strings"
 
 	"crest/internal/hub/calls"
+	"crest/internal/model/rules"
 )
 
-var errOtherEra = fail(http.StatusGone, `this "since" or "after" is from before a restore, a change of places or borders, or a node's work by itself; ask for the whole list again`)
+var errOtherEra = fail(http.StatusGone, `this "since" or "after" is from before a restore, a change of places, borders or mutes, or a node's work by itself; ask for the whole list again`)
 
 // era is a span in which the index of calls logs all that changes a list. The index knows nothing of places and borders, of a
 // restore until its next entry, or of another index at the same address. Each of those begins an era, with versions of its own.
@@ -29,6 +29,20 @@ func ownOffset() uint64 { return 1<<52 + rand.Uint64N(1<<50) }
 // era must be read before the rules and the rows.
 func (s *server) era() era {
 	return era{s.versionOffset + s.Ledger.MapChanges()*versionsPerEra, uint64(max(s.Ledger.RebornAt().UnixMicro(), 0))}
+}
+
+// eraFor has each mute, and each undoing of one, begin an era for a reader from whom muted words are withheld.
+func (s *server) eraFor(r *http.Request) era {
+	e, newest := s.era(), s.newestRules()
+	if !redacted(r) {
+		return e
+	}
+	for _, ruling := range newest.Rulings {
+		if newest.Original(ruling).Action == rules.Mute {
+			e.offset += versionsPerEra
+		}
+	}
+	return e
 }
 
 // versionOf returns the "since" that gives all that a list lacks. The counts must be read before the list.
@@ -53,14 +67,14 @@ func (s *server) indexVersion(e era, since uint64) (uint64, error) {
 }
 
 // awaitVersion catches up with the leader if a version may be from a hub that is ahead of this one.
-func (s *server) awaitVersion(ctx context.Context, since uint64) error {
-	if counts, _ := s.Calls.Counts(); since <= s.era().versionOf(counts) {
+func (s *server) awaitVersion(r *http.Request, since uint64) error {
+	if counts, _ := s.Calls.Counts(); since <= s.eraFor(r).versionOf(counts) {
 		return nil
 	}
-	if err := s.awaitLeader(ctx); err != nil {
+	if err := s.awaitLeader(r.Context()); err != nil {
 		return err
 	}
-	return s.Calls.CatchUp(ctx, calls.Patience)
+	return s.Calls.CatchUp(r.Context(), calls.Patience)
 }
 
 // nextOf makes a page's "next" of the index's bookmark. It adds how far this hub has come, since another may serve the next page.

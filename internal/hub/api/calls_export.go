@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -75,22 +74,15 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 	}
 }
 
-// beginWithClosed adds to a format's head the query's rows that were lately closed, as far as the newest changes show them.
+// beginWithClosed adds to a format's head the query's rows that were lately closed.
 func (s *server) beginWithClosed(r *http.Request, f *callsFormat, q callsQuery) error {
-	const mostChanges = 2000
-	counts, _ := s.Calls.Counts()
-	q.States, q.Limit, q.since = []call.State{call.Closed}, mostChanges, new(max(counts.Version-min(counts.Version, mostChanges), q.era.floor))
+	q.States, q.closedAfter = []call.State{call.Closed}, s.Now().Add(-f.closedWithin)
 	found, err := s.findCalls(r, q)
-	if errors.Is(err, calls.ErrLostVersion) {
-		return nil
-	}
 	var head []byte
 	for i := 0; i < len(found.Rows) && err == nil; i++ {
-		if d := found.Rows[i].Decision; d == nil || s.Now().Sub(d.At) <= f.closedWithin {
-			var row []byte
-			row, err = f.row(&found.Rows[i])
-			head = append(head, row...)
-		}
+		var row []byte
+		row, err = f.row(&found.Rows[i])
+		head = append(head, row...)
 	}
 	f.head += string(head)
 	return err

@@ -26,7 +26,9 @@ type callsQuery struct {
 	calls.Query
 	// since, unless nil, asks only for what has changed after that version.
 	since *uint64
-	era   era
+	// closedAfter, unless zero, asks only for the rows that have been closed since then.
+	closedAfter time.Time
+	era         era
 	// wait is how long the texts of doubtful messages may take to come.
 	wait time.Duration
 }
@@ -35,13 +37,13 @@ type callsQuery struct {
 func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	since, err := queryNumber(r, "since")
 	bookmark, reached, badAfter := readAfter(r.URL.Query().Get("after"))
-	if err := cmp.Or(err, badAfter, s.awaitVersion(r.Context(), max(since, reached))); err != nil {
+	if err := cmp.Or(err, badAfter, s.awaitVersion(r, max(since, reached))); err != nil {
 		return q, err
 	}
 	if q.wait, err = textsWait(r); err != nil {
 		return q, err
 	}
-	q.era = s.era()
+	q.era = s.eraFor(r)
 	asked := r.URL.Query()
 	if _, err := s.indexVersion(q.era, reached); errors.Is(err, errOtherEra) && asked.Get("since") == "" {
 		return q, calls.ErrStalePage
@@ -149,9 +151,12 @@ func (s *server) keepEvent(q *calls.Query, name string) error {
 
 // findCalls returns a page of rows as a request's holder may see them.
 func (s *server) findCalls(r *http.Request, q callsQuery) (found calls.Changes, err error) {
-	if q.since != nil {
+	switch {
+	case q.since != nil:
 		found, err = s.Calls.Since(*q.since, q.Query)
-	} else {
+	case !q.closedAfter.IsZero():
+		found.Rows, err = s.Calls.DecidedAfter(q.closedAfter, q.Query)
+	default:
 		found.Rows, found.Next, err = s.Calls.Page(q.Query)
 	}
 	found.Rows = slices.DeleteFunc(found.Rows, func(row calls.Row) bool {

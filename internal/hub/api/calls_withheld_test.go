@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -43,5 +44,22 @@ func TestARedactedReaderGetsNoWordsThatAreTakenBackOrMuted(t *testing.T) {
 		if got := h.get("/v1/calls"); !strings.Contains(got, "attic") {
 			t.Errorf("%s: a commander gets %s", name, got)
 		}
+	}
+}
+
+func TestAMuteReachesAViewersCopyOfTheCalls(t *testing.T) {
+	h := newHub(t)
+	h.publish(0, 0, "a")
+	h.Call("p0", apitest.Attic(1))
+	since := func(token string) string {
+		return fmt.Sprint("/v1/calls?since=", decode[struct{ Version uint64 }](t, h.getAs(token, "/v1/calls")).Version)
+	}
+	viewers, commanders := since(apitest.ViewerToken), since(token)
+	h.do(http.MethodPost, "/v1/rulings", `{"action": "mute", "reporter": "device-1", "by": "ops"}`)
+	wantRefusal(t, h.as(apitest.ViewerToken, http.MethodGet, viewers, ""), http.StatusGone, "whole list")
+	h.get(commanders)
+	h.getAs(apitest.ViewerToken, since(apitest.ViewerToken))
+	if got := h.getAs(apitest.ViewerToken, "/v1/calls"); !strings.Contains(got, "from a muted sender") {
+		t.Error("it does not say why the words are gone:", got)
 	}
 }

@@ -2,12 +2,15 @@ package api_test
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
 )
 
 // takMap holds the types of a map's markers by their UIDs. Like ATAK, it draws all but tasks.
@@ -52,6 +55,22 @@ func TestAClosedCallLeavesATAKMapAndAReopenedOneReturns(t *testing.T) {
 		if drawn.take(t, h.get("/v1/calls.cot")); len(drawn) != step.want {
 			t.Errorf("once the call is %s, the map has %v", step.state, drawn)
 		}
+	}
+}
+
+func TestAClosedCallLeavesATAKMapThoughThousandsComeBeforeTheNextPoll(t *testing.T) {
+	h, surge := newHub(t), make([]call.Call, 2100)
+	h.Call("p0", apitest.Attic(1))
+	h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"state": "closed"}`)
+	for i := range surge {
+		surge[i] = pleaAt(uint64(i+2), fmt.Sprint("phone-", i), i)
+	}
+	h.Call("p0", surge...)
+	if err := h.Calls.CatchUp(t.Context(), time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	if first, _, _ := strings.Cut(h.get("/v1/calls.cot"), "\n"); !strings.Contains(first, "-C-p0-1-delete") {
+		t.Error("the feed begins with", first)
 	}
 }
 

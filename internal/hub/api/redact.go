@@ -88,6 +88,9 @@ func (s *server) redactSamples(samples []gallery.Sample) {
 
 // redactWords is for what a citizen or a responder wrote.
 func (s *server) redactWords(text string, contacts []string) string {
+	if text == withheldText {
+		return text
+	}
 	return redact.Names(redact.Message(text, contacts...), s.newestRules())
 }
 

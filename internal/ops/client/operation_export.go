@@ -24,7 +24,8 @@ type exporter struct {
 }
 
 // ExportOperation writes an operation's rankings, calls and decisions into an empty folder. A redacted export is what a viewer sees.
-func (c *Client) ExportOperation(ctx context.Context, o operation.Listed, dir string, redacted bool) error {
+// It returns how many possible pleas it lacks, whose texts never left their cloudlets.
+func (c *Client) ExportOperation(ctx context.Context, o operation.Listed, dir string, redacted bool) (unfetched int, _ error) {
 	e := exporter{ctx, c, "/v1/operations/" + url.PathEscape(o.Name), redacted}
 	files := map[string]func(io.Writer) error{
 		"rankings.jsonl":  e.rankings,
@@ -32,31 +33,42 @@ func (c *Client) ExportOperation(ctx context.Context, o operation.Listed, dir st
 		"calls.csv":       e.copying("/calls.csv?state=all"),
 		"incidents.jsonl": e.incidents,
 		"changes.json":    e.copying("/changes?after=0"),
-		"operation.json": func(w io.Writer) error {
-			o.Unreached = []string{}
-			return json.NewEncoder(w).Encode(struct {
-				operation.Listed
-				Redacted bool `json:"redacted"`
-			}{o, redacted})
-		},
 	}
 	if !redacted {
 		files["rulings.json"], files["timeline.csv"] = e.copying("/rulings"), e.copying("/timeline.csv")
 	}
 	for name, write := range files {
-		file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if err != nil {
-			return err
+		if err := writeExported(filepath.Join(dir, name), o.Drill, write); err != nil {
+			return 0, err
 		}
-		w := bufio.NewWriter(file)
-		if o.Drill && filepath.Ext(name) != ".csv" {
-			err = write(exerciseLines{w})
-		} else {
-			err = write(w)
-		}
-		if err := errors.Join(err, w.Flush(), file.Sync(), file.Close()); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
+	}
+	var list struct{ Counts struct{ Unfetched int } }
+	if err := e.decode("/calls?limit=1", &list); err != nil {
+		return 0, err
+	}
+	return list.Counts.Unfetched, writeExported(filepath.Join(dir, "operation.json"), o.Drill, func(w io.Writer) error {
+		o.Unreached = []string{}
+		return json.NewEncoder(w).Encode(struct {
+			operation.Listed
+			Redacted  bool `json:"redacted"`
+			Unfetched int  `json:"unfetched_possible_pleas,omitempty"`
+		}{o, redacted, list.Counts.Unfetched})
+	})
+}
+
+func writeExported(path string, isDrill bool, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(file)
+	if isDrill && filepath.Ext(path) != ".csv" {
+		err = write(exerciseLines{w})
+	} else {
+		err = write(w)
+	}
+	if err := errors.Join(err, w.Flush(), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Base(path), err)
 	}
 	return nil
 }
