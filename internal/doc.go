@@ -21,7 +21,7 @@
 //
 // The other features have packages of their own:
 //
-//   - Calls, their scenes and their answers: `cloudlet/alarm`, `hub/calls`, `hub/streets`, `model/scene`, `cloudlet/replies`.
+//   - Calls, their scenes and their answers: `cloudlet/alarm`, `hub/calls`, `hub/streets`, `step/address`, `model/scene`, `cloudlet/replies`.
 //   - Work at a node that is cut off: `hub/desk`, `hub/post`, `cloudlet/outbox`, `hub/homecoming`.
 //   - Leading phones to the form: `cloudlet/portal`, `ops/accesspoint`.
 //   - Webhooks: `model/push`, `hub/webhook`.

@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"crest/internal/model/call"
+	"crest/internal/step/address"
 	"crest/internal/step/feature"
 )
 
@@ -15,15 +16,15 @@ var ordinals = strings.Fields(`
 	baja primer primero primera segundo segunda tercer tercero tercera cuarto cuarta quinto quinta sexto sexta sótano`)
 
 // detailOf returns all that may tell a report's household from another at the same house: the other words of its
-// place, and the numbers and lone capitals of its text. Most of them tell nothing, which costs only a row.
-func detailOf(got *reading, house string) string {
-	ofHouse := call.WordsOf(house)
+// place and of its address, and the numbers and lone capitals of its text. Most of them tell nothing, which costs only a row.
+func detailOf(got *reading, c *call.Call) string {
+	ofHouse := call.WordsOf(c.House)
 	for _, p := range got.Phrases {
 		if p.Address {
 			ofHouse = append(ofHouse, slices.DeleteFunc(call.WordsOf(strings.ToLower(p.Text)), isNumber)...)
 		}
 	}
-	detail := placeDetail(got)
+	detail := append(placeDetail(got), strings.Fields(address.Of(c).Rest)...)
 	for i, word := range call.WordsOf(phoneNumber.ReplaceAllString(got.Report.Text, " ")) {
 		lower := strings.ToLower(word)
 		if loneCapital := i > 0 && len(word) == 1 && word != lower && word != "I"; loneCapital || isNumber(word) || slices.Contains(ordinals, lower) {

@@ -55,7 +55,7 @@ func (f *smallFleet) unfetched() (n int) {
 	return n
 }
 
-var address = regexp.MustCompile(`\d+ Oak Street`)
+var oakStreet = regexp.MustCompile(`\d+ Oak Street`)
 
 // The model is the set of senders whose doubtful message stands, with the address that each has given since, at any cloudlet.
 func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T) {
@@ -122,7 +122,7 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 				if _, twice := got[row.Reporter]; twice {
 					t.Errorf("seed %d: %s is listed twice", seed, row.Reporter)
 				} else if takenBack := row.AllClear; !takenBack {
-					got[row.Reporter] = address.FindString(must(f.hub.Row(row.ID, 99, 0)).Name)
+					got[row.Reporter] = oakStreet.FindString(must(f.hub.Row(row.ID, 99, 0)).Name)
 				}
 			}
 			if !maps.Equal(got, standing) || f.unfetched() != 0 {

@@ -146,7 +146,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	c.MayBeStale = unsureTime && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
-		c.Detail = detailOf(got, c.House)
+		c.Detail = detailOf(got, &c)
 	} else if c.Place == "" && says == call.Danger && !got.Meant {
 		c.Detail = clip(strings.Join(placeDetail(got), " "), maxContactBytes)
 	}

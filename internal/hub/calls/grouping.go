@@ -16,6 +16,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/model/scene"
+	"crest/internal/step/address"
 	"crest/internal/step/feature"
 )
 
@@ -315,24 +316,30 @@ func spotOf(r *row, q *quoter) (s scene.Spot) {
 	if heading.House == "" && s.Building == 0 {
 		return s
 	}
-	s.Beside = !r.Shared() && streets.IsBeside(&q.quote(r.Named).Call)
+	named := &q.quote(r.Named).Call
+	s.Beside = !r.Shared() && streets.IsBeside(named)
 	house := feature.House{Street: heading.House} // A crossing has no parts.
 	if feature.IsHouse(heading.House) {
 		house = feature.HouseOf(heading.House)
 	}
 	if heading.House != "" {
-		s.House = hashOf("house", house.Number, house.Street)
+		s.House = hashOf("house", address.Number(house), house.Street)
 	}
 	town := heading.Area
 	if town == heading.Name {
 		town = ""
 	}
-	for i, said := range []string{house.Direction, house.Sort, town} {
-		if said != "" {
-			s.Qualifiers[i] = uint32(hashOf(said)) | 1
-		}
-	}
+	typed := address.Of(named)
+	s.Rest, s.Qualifiers = standFor(house.Direction, typed.Rest), [...]uint32{standFor(typed.Postcode), standFor(house.Sort), standFor(town)}
 	return s
+}
+
+// standFor is 0 only if nothing was said.
+func standFor(said ...string) uint32 {
+	if cmp.Or(said...) == "" {
+		return 0
+	}
+	return uint32(hashOf(said...)) | 1
 }
 
 // isNameOf reports whether a normalised name is that of the first place that a call gives. A later one is often its town, such as "Moss Landing".

@@ -12,6 +12,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/model/scene"
+	"crest/internal/step/address"
 	"crest/internal/step/catalog"
 )
 
@@ -226,6 +227,9 @@ func (x index) present(r *row, through, limit int) Row {
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
+	if r.Named != r.Head { // The heading has the text of one, and the place of the other.
+		shown.Name = address.Of(&q.quote(r.Named).Call).Text
+	}
 	if r.Calls == 0 {
 		shown.PleaChance = r.PleaChance
 	}
@@ -315,7 +319,8 @@ func messageOf(m *scene.Message) *Message {
 	if m.Home() != m.Producer {
 		shown.CarriedFrom = m.Home()
 	}
-	if shown.Name = m.Place; m.PrecisionM > 0 {
+	shown.Name = address.Of(&m.Call).Text
+	if m.PrecisionM > 0 {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = locationOf(m.At), int64(m.PrecisionM), m.AtSite
 	}
 	return shown

@@ -146,8 +146,9 @@
 // Nothing is stored for a scene: its owner is that of its rows, and a decision on it is one decision on some of them. Rows share
 // a scene (spot.go) if all of these hold:
 //
-//   - They give the same house, street corner or named building as their own place, and no different direction, sort of street or
-//     town. Any unknown name in a text, even its sender's, may be a town.
+//   - They give the same house, street corner or named building as their own place, and no different sort of street, town or
+//     postcode. Any unknown name in a text, even its sender's, may be a town.
+//   - Both or neither give a direction, and whatever else stands in the address or next to it, as package address finds it.
 //   - They are in one district.
 //   - Their positions fit: within 2 km for an address, and 150 m for a building, plus their errors. A call without a position is
 //     taken to be within 5 km of its cloudlet. So is one that the gazetteer alone puts over 20 km from there.

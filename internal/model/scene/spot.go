@@ -27,7 +27,9 @@ const (
 type Spot struct {
 	// House stands for a number and a street, and Building for the name of a building. Either may be 0.
 	House, Building uint64
-	// Qualifiers stand for the street's direction, its sort and the town. Each is 0 if the caller left it out.
+	// Rest stands for the street's direction, and for all else that the caller typed as part of the address. It is 0 if there is none.
+	Rest uint32
+	// Qualifiers stand for the postcode, the street's sort and the town. Each is 0 if the caller left it out.
 	Qualifiers [3]uint32
 	// Beside means that the row gives its House or Building only as a landmark, or as a place that was left.
 	Beside bool
@@ -81,7 +83,7 @@ func (s *Spot) takes(other *Spot) bool {
 	if s.House != 0 {
 		reachM += sameHouseM - sameBuildingM
 	}
-	return !s.contradicts(other) && s.isWithin(min(reachM, sameTownM), other)
+	return s.Rest == other.Rest && !s.contradicts(other) && s.isWithin(min(reachM, sameTownM), other)
 }
 
 // mayBe reports whether two spots that are in different scenes may be one place all the same.

@@ -11,7 +11,7 @@
         - &callEvent {name: event, in: query, description: "An event's ID. That includes calls within 20 km from up to an hour before the event was known. A page may then be short, and still have a `next`.", schema: *string}
         - &callDistrict {name: district, in: query, description: "Only those in that district, or nearest to it. One without a position lies at its cloudlet.", schema: *string}
         - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
-        - &callsSince {name: since, in: query, description: "A list's `version`. It gives the rows that have changed since, by default in any state, in the order of their last change. A longer wait or a merged event is no change. It is a 410 after a restore, a change of places or borders, or a node's work by itself.", schema: *integer}
+        - &callsSince {name: since, in: query, description: "A list's `version`. It gives the rows that have changed since, by default in any state, in the order of their last change. A longer wait or a merged event is no change. It is a 410 after a restore, a change of places or borders, or a node's work by itself. So is a mute, for a viewer or a feed.", schema: *integer}
         - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest, urgent], default: newest}}
         - &after {name: after, in: query, description: The last page's `next`., schema: *string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
