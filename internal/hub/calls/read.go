@@ -227,9 +227,7 @@ func (x index) present(r *row, through, limit int) Row {
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
-	if r.Named != r.Head { // The heading has the text of one, and the place of the other.
-		shown.Name = address.Of(&q.quote(r.Named).Call).Text
-	}
+	shown.Name = address.Of(&q.quote(r.Named).Call).Text
 	if r.Calls == 0 {
 		shown.PleaChance = r.PleaChance
 	}
@@ -319,8 +317,7 @@ func messageOf(m *scene.Message) *Message {
 	if m.Home() != m.Producer {
 		shown.CarriedFrom = m.Home()
 	}
-	shown.Name = address.Of(&m.Call).Text
-	if m.PrecisionM > 0 {
+	if shown.Name = m.Place; m.PrecisionM > 0 {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = locationOf(m.At), int64(m.PrecisionM), m.AtSite
 	}
 	return shown

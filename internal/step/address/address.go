@@ -228,11 +228,11 @@ func (t *text) isCount(i int) bool {
 
 // isInPhone reports whether the ith word is in a run of numbers that is as long as a phone's.
 func (t *text) isInPhone(i int) bool {
-	from, to, digits := i, i, 0
+	from, digits := i, 0
 	for from > 0 && t.isGlued(from) && t.words[from-1].isNumber() {
 		from--
 	}
-	for to = from; to < len(t.words) && t.words[to].isNumber() && (to == from || len(t.gapBefore(to)) <= len(") ")); to++ {
+	for to := from; to < len(t.words) && t.words[to].isNumber() && (to == from || len(t.gapBefore(to)) <= len(") ")); to++ {
 		digits += len(t.words[to].lower)
 	}
 	return digits >= leastPhone && !t.isPostcode(from)
