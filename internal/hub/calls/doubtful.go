@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -40,7 +41,8 @@ type stub struct {
 	State    stubState
 	Origin   report.OriginID
 	Producer string
-	// Sender is the message's own key if it names no device. Number counts the stubs up to it, and Want the wanted ones.
+	// Sender is the message's own key if it names no device. In a stub that has ended before it came, it is that of the correction, and else 0.
+	// Number counts the stubs up to it, and Want the wanted ones.
 	Sender, Number, Want uint64
 	PleaChance           uint8
 	// WantedAt is a Unix millisecond.
@@ -49,6 +51,7 @@ type stub struct {
 
 func (st *stub) code(c coder) {
 	if numbers(c, &st.State); st.State == stubEnded {
+		numbers(c, &st.Sender)
 		return
 	}
 	if c.r != nil {
@@ -155,6 +158,8 @@ func (s *sorter) addUnfetched() {
 func (s *sorter) addStub(producer string, sent call.Stub) {
 	messageKey := call.KeyOf(sent.Origin)
 	was, known := s.stub(messageKey)
+	sender := cmp.Or(sent.Sender, messageKey)
+	isEnded := known && was.State == stubEnded && cmp.Or(was.Sender, sender) == sender
 	var hasCome, isQuoted, isAwaited bool
 	if !s.absent[messageKey] || s.messages[messageKey] != nil {
 		m := s.message(messageKey)
@@ -165,29 +170,30 @@ func (s *sorter) addStub(producer string, sent call.Stub) {
 		s.listStub(&was, -1)
 		s.put(key(stubsTable, messageKey), nil)
 		return
-	case sent.Lost, known && (was.State == stubEnded || was.Producer == producer), hasCome && !isQuoted:
+	case sent.Lost, isEnded, known && was.Producer == producer, hasCome && !isQuoted:
 		return
 	}
 	s.head.Doubts.Stubs++
-	next := stub{State: stubWaiting, Origin: sent.Origin, Producer: producer, Sender: sent.Sender, Number: s.head.Doubts.Stubs, PleaChance: sent.PleaChance}
-	if next.Sender == 0 {
-		next.Sender = messageKey
-	}
+	next := stub{State: stubWaiting, Origin: sent.Origin, Producer: producer, Sender: sender, Number: s.head.Doubts.Stubs, PleaChance: sent.PleaChance}
 	s.setStub(messageKey, was, next)
 	isAwaited = isAwaited || was.State == stubWanted
-	if correctsKnown := sent.Corrects != 0 && !s.replaceStub(sent.Corrects); isAwaited || correctsKnown || sent.Sender != 0 && s.spendCredit(sent.Sender) {
+	if correctsKnown := sent.Corrects != 0 && !s.replaceStub(sent.Corrects, sent.Sender); isAwaited || correctsKnown || sent.Sender != 0 && s.spendCredit(sent.Sender) {
 		s.want(messageKey)
 	}
 }
 
-// replaceStub ends the stub of a message that has been answered or taken back, also if the stub is yet to come. It returns false
+// replaceStub ends the stub of a message that its own sender has answered or taken back, also if the stub is yet to come. It returns false
 // if the hubs have that message or want it, so that they need the correction too.
-func (s *sorter) replaceStub(messageKey uint64) bool {
-	was, _ := s.stub(messageKey)
-	if was.State == stubWanted || s.message(messageKey).hasCome() {
+func (s *sorter) replaceStub(messageKey, sender uint64) bool {
+	was, known := s.stub(messageKey)
+	switch sender = cmp.Or(sender, messageKey); {
+	case was.State == stubWanted || s.message(messageKey).hasCome():
 		return false
+	case was.State == stubWaiting && was.Sender == sender:
+		s.setStub(messageKey, was, stub{})
+	case !known || was.State == stubEnded && was.Sender != 0:
+		s.setStub(messageKey, was, stub{Sender: sender})
 	}
-	s.setStub(messageKey, was, stub{})
 	return true
 }
 
@@ -207,7 +213,7 @@ func (s *sorter) noteArrival(c *call.Call) {
 	if leavesItStanding := c.Says == call.Danger || c.Says == call.FollowUp && !c.DeniesDanger; c.Corrects != 0 && leavesItStanding {
 		s.wantWithSender(c.Corrects)
 	} else if c.Corrects != 0 {
-		s.replaceStub(c.Corrects)
+		s.replaceStub(c.Corrects, call.SenderKey(c.Reporter))
 	}
 	if sender := call.SenderKey(c.Reporter); sender != 0 && (c.Kind != call.DoubtfulKind || mayBeAnswered) {
 		if s.thread(sender).known.HasStubs {

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
+	"crest/internal/model/report"
 )
 
 const (
@@ -71,8 +72,11 @@ func Sort(sender uint64, messages []*Message) (parts []Part) {
 	if sender != 0 {
 		return partsOf(sender, messages)
 	}
-	for _, versions := range families(messages) { // each is its own sender
-		parts = append(parts, partsOf(0, versions)...)
+	for _, reporter := range []string{"", report.Crowd} { // Nobody corrects a message under another name.
+		theirs := slices.DeleteFunc(slices.Clone(messages), func(m *Message) bool { return m.Reporter != reporter })
+		for _, versions := range families(theirs) { // each is its own sender
+			parts = append(parts, partsOf(0, versions)...)
+		}
 	}
 	return parts
 }
