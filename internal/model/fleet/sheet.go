@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 
@@ -42,7 +43,14 @@ var sheetColumns = table.Schema{
 	Matters:    table.MayBeDegrees,
 }
 
-var inKbps = regexp.MustCompile(`\bkb(ps|its?)\b`)
+var (
+	inKbps = regexp.MustCompile(`\bkb(ps|its?)\b`)
+	// inBytes goes by a header as it is written, since only its capital tells "kBps" from "kbps".
+	inBytes     = regexp.MustCompile(`[kK]Bps|(?i:byte|octet)`)
+	ofDownloads = regexp.MustCompile(`\b(down\w*|dl|rx|in(bound|coming)|receive\w*|descarga|bajada|descendant)\b`)
+	ofUploads   = regexp.MustCompile(`\bup(load|link|stream)?\b`)
+	summingUp   = regexp.MustCompile(`(?i)^((grand|sub|fleet)[ _-]?)?(tota(l|ls|les|ux)|sum|suma|somme|average|avg|mean)$`)
+)
 
 // thousands matches "1,024" and "1.024", which are a thousand times apart in two countries.
 var thousands = regexp.MustCompile(`^[1-9]\d{0,2}[,.]\d{3}$`)
@@ -59,12 +67,30 @@ func parseSheet(data []byte) (*Fleet, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
+		if p.sumsUp(f.Producers) {
+			return nil, fmt.Errorf("%v: %q has no site, and the sum of the rates above it; delete it if it is a total, or give its site", row.At, p.ID)
+		}
 		f.Producers = append(f.Producers, p)
 	}
 	if f.Ignored = file.Layout().Ignored; file.Err() == nil && len(f.Producers) == 0 {
 		return nil, errors.New("no cloudlets; give each a row")
 	}
 	return f, cmp.Or(file.Err(), f.validate())
+}
+
+// sumsUp reports whether a row looks like the total of those above it, whatever it is called.
+func (p Producer) sumsUp(above []Producer) bool {
+	if p.HasSite() || len(above) < 2 {
+		return false
+	}
+	var kbps float64
+	for _, other := range above {
+		if !other.HasSite() {
+			return false
+		}
+		kbps += other.Kbps
+	}
+	return math.Abs(kbps-p.Kbps) < 0.5
 }
 
 func parseRow(row table.Row) (p Producer, err error) {
@@ -83,8 +109,15 @@ func parseRow(row table.Row) (p Producer, err error) {
 	if cells[uplinkColumn].Filled() {
 		return p, errors.New("a table cannot give a shared uplink's own rate; describe this fleet in JSON, or rename the column if no link is shared")
 	}
-	if rate := cells[kbpsColumn]; rate.Filled() && !inKbps.MatchString(rate.Words()) {
+	switch rate := cells[kbpsColumn]; {
+	case !rate.Filled():
+	case !inKbps.MatchString(rate.Words()) || inBytes.MatchString(rate.Column):
 		return p, fmt.Errorf("give %.80q in kilobits a second, and name it kbps", rate.Column)
+	case ofDownloads.MatchString(rate.Words()) && !ofUploads.MatchString(rate.Words()):
+		return p, fmt.Errorf("%.80q is the rate toward the cloudlet; give the rate at which it can send, and name that kbps", rate.Column)
+	}
+	if id := strings.Trim(cells[idColumn].Text, " :"); summingUp.MatchString(id) {
+		return p, fmt.Errorf("%q looks like a row that sums up the others; delete it, or give that cloudlet another ID", id)
 	}
 	lat, latErr := degrees(cells[latColumn])
 	lon, lonErr := degrees(cells[lonColumn])

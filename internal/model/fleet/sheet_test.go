@@ -35,17 +35,21 @@ func TestATableGivesTheFleetThatJSONGives(t *testing.T) {
 
 func TestABadTableIsRefusedWithItsCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		"id,kbps\n":                         "no cloudlets",
-		"id,mbps\np1,2\n":                   "kbps",
-		"id,Rate (Mbps)\np1,2\n":            "kilobits",
-		"id,kbps\np1,64\nP1,64\n":           "duplicate",
-		"id,kbps\np1,64\np2,\n":             "line 3",
-		"id,kbps\np1,\"1,024\"\n":           "thousands",
-		"id,kbps\np1,2 Mbit\n":              "no unit",
-		"id,kbps,lat,lon\np1,64,29.3,\n":    "only one",
-		"id,kbps,lat,lon\np1,64,here,-90\n": "degrees",
-		"id,kbps,uplink\np1,64,dish\n":      "JSON",
-		"id,kbps,kbps\np1,64,128\n":         "both",
+		"id,kbps\n":                                               "no cloudlets",
+		"id,mbps\np1,2\n":                                         "kbps",
+		"id,Rate (Mbps)\np1,2\n":                                  "kilobits",
+		"id,kbps\np1,64\nP1,64\n":                                 "duplicate",
+		"id,kbps\np1,64\np2,\n":                                   "line 3",
+		"id,kbps\np1,\"1,024\"\n":                                 "thousands",
+		"id,kbps\np1,2 Mbit\n":                                    "no unit",
+		"id,kbps,lat,lon\np1,64,29.3,\n":                          "only one",
+		"id,kbps,lat,lon\np1,64,here,-90\n":                       "degrees",
+		"id,kbps,uplink\np1,64,dish\n":                            "JSON",
+		"id,Speed (KBps)\np1,16\n":                                "kilobits",
+		"id,Download kbps\np1,20000\n":                            "can send",
+		"id,kbps\np1,64\nTotal,64\n":                              "sums up",
+		"id,kbps,lat,lon\np1,64,29,-90\np2,32,29,-91\nall,96,,\n": "a total",
+		"id,kbps,kbps\np1,64,128\n":                               "both",
 	} {
 		if _, err := readSheet(t, text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gave %v, which lacks %q", text, err, cause)

@@ -29,7 +29,7 @@
       x-role: admin
       parameters: [&byQuery {name: by, in: query, schema: *by}]
       requestBody: {required: true, content: {application/yaml: {}}}
-      responses: &receipt
+      responses: &rulesReceipt
         "200": {description: The new rules' version., content: {application/json: {schema: {$ref: "#/components/schemas/RulesReceipt"}}}}
         default: *error
   /v1/rules/places:
@@ -45,7 +45,7 @@
       x-role: admin
       parameters: [*byQuery]
       requestBody: {required: true, content: {text/csv: {}}}
-      responses: *receipt
+      responses: *rulesReceipt
   /v1/rules/districts:
     get:
       summary: The districts' borders
@@ -59,5 +59,5 @@
       x-role: admin
       parameters: [*byQuery, {name: k, in: query, description: "The length of a district's ranking. By default as before, or 10.", schema: {type: integer}}]
       requestBody: {required: true, content: {application/geo+json: {}}}
-      responses: *receipt
+      responses: *rulesReceipt
 
