@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,11 +45,11 @@ func setAccessPoint(file, cloudlet *string) *cobra.Command {
 				return errors.New("name the network with --wifi, or a cable to other access points with --interface")
 			}
 			s.Country = strings.ToUpper(s.Country)
-			if err := s.Check(); err != nil {
+			if err := cmp.Or(s.Check(), s.CheckLaw()); err != nil {
 				return err
 			}
 			if *cloudlet != "" { // Without one this is an image, which may lack the interface.
-				if _, err := formPort(*cloudlet); err != nil {
+				if _, err := formPorts(*cloudlet); err != nil {
 					return err
 				}
 				if _, err := net.InterfaceByName(s.Interface); err != nil {
@@ -95,24 +96,24 @@ func runAccessPoint(file, cloudlet *string) *cobra.Command {
 			if err := jsonfile.Decode(*file, text, &s); err != nil {
 				return err
 			}
-			port, err := formPort(*cloudlet)
+			ports, err := formPorts(*cloudlet)
 			if err := errors.Join(err, s.Check()); err != nil {
 				return err
 			}
 			if err := durable.MakeDir(dir); err != nil {
 				return err
 			}
-			return accesspoint.Run(cmd.Context(), s, port, dir)
+			return accesspoint.Run(cmd.Context(), s, ports, dir)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "state", "/var/lib/crest-access-point", "the folder for the phones' leases")
 	return cmd
 }
 
-func formPort(cloudletFile string) (int, error) {
+func formPorts(cloudletFile string) (accesspoint.Ports, error) {
 	c, err := config.LoadCloudlet(cloudletFile)
 	if err != nil {
-		return 0, err
+		return accesspoint.Ports{}, err
 	}
-	return accesspoint.FormPort(c)
+	return accesspoint.FormPorts(c)
 }

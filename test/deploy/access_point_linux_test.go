@@ -106,7 +106,27 @@ func joinAsAPhone(r *rig) {
 		r.Error("what is for the internet must be refused at once, and got", err)
 	}
 
-	// Without its radio it must end, so that systemd starts it again.
+	// The cloudlet's other ports are shut, also once the machine's firewall has been loaded again.
+	start(exec.Command("sh", "-c", "exec "+there+"dnsmasq --keep-in-foreground --pid-file= --conf-file=/dev/null --no-resolv --port=2222"))
+	r.eventually("another open port", func() bool { return shell(there+"ss -Hltn 'sport = 2222'") != "" })
+	for range 2 {
+		if conn, err := dialer(dns).DialContext(r.Context(), "tcp", "10.203.0.1:2222"); !errors.Is(err, syscall.ECONNREFUSED) {
+			r.Error("a phone that tries another port gets", conn, err)
+		}
+		shell(there + "nft flush ruleset")
+		r.eventually("its rules", func() bool { return shell(there+"nft list tables") != "" })
+	}
+
+	// Without its address it must end, so that systemd starts it again.
+	shell(there + "ip address flush dev wlan0")
+	if serving.Wait() == nil {
+		r.Error("it has ended without an error")
+	}
+	shell("rm -f radio.pid")
+	serving = exec.Command("sh", "-c", "exec "+accessPoint+" run --state leases")
+	start(serving)
+
+	// Without its radio it must end too.
 	r.eventually("a radio", func() bool { return shell("cat radio.pid 2>/dev/null || true") != "" })
 	if settings := shell("cat radio.conf"); !strings.Contains(settings, fmt.Sprintf("ssid2=%x\n", "Ayuda aquí")) || !strings.Contains(settings, "country_code=PR") {
 		r.Error("the radio's settings are", settings)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 )
 
 // Network is the one that `crest access-point` serves. Its address is the cloudlet's own.
@@ -16,11 +17,14 @@ var Network = netip.MustParsePrefix("10.203.0.1/20")
 
 // probes are the paths that Android, Apple's systems, Windows, Firefox and Linux desktops ask for.
 var probes = []string{
-	"/generate_204", "/gen_204",
+	"/gen_204",
 	"/hotspot-detect.html", "/library/test/success.html",
 	"/connecttest.txt", "/ncsi.txt", "/redirect",
 	"/canonical.html", "/success.txt", "/check_network_status.txt", "/nm",
 }
+
+// probePrefixes begin Android's usual path, to which Huawei's phones add a random ending, and those of Kindles.
+var probePrefixes = []string{"/generate_204", "/kindle-wifi/"}
 
 // Lead redirects probes to the form, and passes other requests on.
 // On Network it also redirects pages of other sites, since a browser keeps a person's receipts under one name only.
@@ -43,7 +47,7 @@ func destination(r *http.Request) string {
 		return ""
 	}
 	own, err := netip.ParseAddrPort(local.String())
-	isProbe := slices.Contains(probes, r.URL.Path)
+	isProbe := slices.Contains(probes, r.URL.Path) || slices.ContainsFunc(probePrefixes, func(p string) bool { return strings.HasPrefix(r.URL.Path, p) })
 	switch home := Network.Addr().String(); {
 	case err == nil && own.Addr() == Network.Addr():
 		if isProbe || r.Host != home && r.Host != own.String() {

@@ -12,6 +12,8 @@ import (
 func TestWhatIsLedToTheForm(t *testing.T) {
 	for _, c := range []struct{ method, url, arrivesAt, proxiedFor, want string }{
 		{"GET", "http://connectivitycheck.gstatic.com/generate_204", "192.168.4.1:8080", "", "http://192.168.4.1:8080/"},
+		{"GET", "http://probe.example/generate_204_5f0c7a1e", "192.168.4.1:80", "", "http://192.168.4.1:80/"},
+		{"GET", "http://probe.example/kindle-wifi/wifistub.html", "192.168.4.1:80", "", "http://192.168.4.1:80/"},
 		{"HEAD", "http://captive.apple.com/hotspot-detect.html", "[fe80::1%wlan0]:80", "", "http://[fe80::1]:80/"},
 		{"GET", "http://www.msftconnecttest.com/connecttest.txt", "127.0.0.1:8080", "192.168.4.9", "/"},
 		{"GET", "http://shelter.example/?lang=es", "192.168.4.1:8080", "", ""},

@@ -1,6 +1,7 @@
 package accesspoint
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 
@@ -17,19 +18,29 @@ const (
 )
 
 // nftables brings every packet of a phone to this machine, so that none spends the uplink's budget.
-func (s Settings) nftables(formPort int) string {
+// There they reach only the form, names and leases, since anyone may join.
+func (s Settings) nftables(form Ports) string {
 	return dropTable + fmt.Sprintf(`table inet crest {
 	chain to_form {
 		type nat hook prerouting priority dstnat
 		iifname %[1]q meta nfproto ipv4 tcp dport 80 redirect to :%[2]d
 		iifname %[1]q ip daddr != { %[3]v, 224.0.0.0/3 } redirect
 	}
+	chain only_the_form {
+		type filter hook input priority filter
+		iifname != %[1]q accept
+		ct state established,related accept
+		tcp dport { 53, %[2]d, %[4]d } accept
+		udp dport { 53, 67 } accept
+		meta l4proto { icmp, ipv6-icmp } accept
+		reject
+	}
 	chain not_onward {
 		type filter hook forward priority filter
 		iifname %[1]q reject
 	}
 }
-`, s.Interface, formPort, portal.Network.Masked())
+`, s.Interface, form.HTTP, portal.Network.Masked(), cmp.Or(form.HTTPS, form.HTTP))
 }
 
 func (s Settings) dnsmasq(leases string) string {

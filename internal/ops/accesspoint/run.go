@@ -17,8 +17,8 @@ import (
 	"crest/internal/cloudlet/portal"
 )
 
-// Run serves phones until ctx ends, or one of the programs does. It needs root. The leases are kept in dir.
-func Run(ctx context.Context, s Settings, formPort int, dir string) (err error) {
+// Run serves phones until ctx ends, or one of the programs does, or the interface is lost. It needs root. The leases are kept in dir.
+func Run(ctx context.Context, s Settings, form Ports, dir string) (err error) {
 	if err := s.takeInterface(ctx); err != nil {
 		return err
 	}
@@ -28,10 +28,12 @@ func Run(ctx context.Context, s Settings, formPort int, dir string) (err error) 
 		_, address := call(ctx, "", "ip", "address", "del", portal.Network.String(), "dev", s.Interface)
 		err = errors.Join(err, rules, address)
 	}()
-	if _, err := call(ctx, s.nftables(formPort), "nft", "-f", "-"); err != nil {
+	w := watch{Settings: s, rules: s.nftables(form)}
+	if err := w.begin(ctx); err != nil {
 		return err
 	}
 	programs, running := errgroup.WithContext(ctx)
+	programs.Go(func() error { return w.run(running) })
 	programs.Go(func() error {
 		file := filepath.Join(dir, "dnsmasq.conf")
 		return keep(running, file, s.dnsmasq(filepath.Join(dir, "leases")), "dnsmasq", "--keep-in-foreground", "--pid-file=", "--conf-file="+file)

@@ -1,6 +1,6 @@
 // Package accesspoint gives phones a network on which every address leads to a cloudlet's form.
 //
-// It writes the settings of Debian's nftables, dnsmasq and hostapd (files.go), and runs them (run.go).
+// It writes the settings of Debian's nftables, dnsmasq and hostapd (files.go), runs them (run.go), and checks that phones are still served (watch.go).
 package accesspoint
 
 import (
@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"golang.org/x/text/language"
 
 	"crest/internal/cloudlet/portal"
 	"crest/internal/model/config"
@@ -62,18 +64,44 @@ func (s Settings) Check() error {
 	return nil
 }
 
-// FormPort returns the port of a cloudlet's form, or says why it would not take phones on portal.Network.
-func FormPort(c *config.Cloudlet) (int, error) {
+// onlyToChannel11 are the United States with its territories, and Canada.
+var onlyToChannel11 = []string{"US", "AS", "GU", "MP", "PR", "UM", "VI", "CA"}
+
+// CheckLaw refuses a country or a channel with which the radio would not start. A card may be copied before anyone sees that.
+func (s Settings) CheckLaw() error {
+	switch region, err := language.ParseRegion(s.Country); {
+	case s.WiFi == "":
+	case err == nil && region.Canonicalize() != region:
+		return fmt.Errorf("%s is no country's code; give --country %v", s.Country, region.Canonicalize())
+	case err != nil || !region.IsCountry():
+		return fmt.Errorf("%s is no country's code; give --country as in ISO 3166, such as US", s.Country)
+	case s.Channel > 11 && slices.Contains(onlyToChannel11, s.Country):
+		return fmt.Errorf("channel %d is not allowed in %s; take 1, 6 or 11", s.Channel, s.Country)
+	}
+	return nil
+}
+
+// Ports are those of a cloudlet's form. HTTPS may be 0.
+type Ports struct{ HTTP, HTTPS int }
+
+// FormPorts returns a cloudlet's, or says why it would not take phones on portal.Network.
+func FormPorts(c *config.Cloudlet) (form Ports, err error) {
 	host, service, _ := net.SplitHostPort(c.HTTP) // The port is then empty.
-	port, err := strconv.Atoi(service)
+	form.HTTP, err = strconv.Atoi(service)
 	if err != nil || !slices.Contains([]string{"", "0.0.0.0", "::", portal.Network.Addr().String()}, host) {
-		return 0, fmt.Errorf(`phones cannot reach the form at %q; set the cloudlet's "http" to ":8080"`, c.HTTP)
+		return form, fmt.Errorf(`phones cannot reach the form at %q; set the cloudlet's "http" to ":8080"`, c.HTTP)
+	}
+	if c.HTTPS != nil {
+		_, service, _ = net.SplitHostPort(c.HTTPS.Listen)
+		if form.HTTPS, err = net.LookupPort("tcp", service); err != nil {
+			return form, fmt.Errorf(`the cloudlet's "https" has no port: %w`, err)
+		}
 	}
 	covers := func(n netip.Prefix) bool {
 		return n.Bits() <= portal.Network.Bits() && n.Contains(portal.Network.Addr())
 	}
 	if len(c.Local) > 0 && !slices.ContainsFunc(c.Local, covers) {
-		return 0, fmt.Errorf(`the cloudlet would refuse these phones; add "%v" to its "local"`, portal.Network.Masked())
+		return form, fmt.Errorf(`the cloudlet would refuse these phones; add "%v" to its "local"`, portal.Network.Masked())
 	}
-	return port, nil
+	return form, nil
 }
