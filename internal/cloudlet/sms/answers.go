@@ -63,6 +63,7 @@ func (d *Desk) newTexter() *texter {
 func (d *Desk) Run(ctx context.Context) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
+	fetching.Go(d.senders.catchUp)
 	if gateway, keepsALog := d.gateway.(twilio); keepsALog {
 		fetching.Go(func() { d.fetchMissed(ctx, gateway) })
 	}
@@ -110,7 +111,7 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 		if t.takesForAnActor(phone) {
 			answer.Text = drillNote + answer.Text
 		}
-		if err := t.send(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {
+		if err := t.sendAnswer(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {
 			t.done[answer.Key] = true
 			slog.Error("the gateway has refused an answer for a day, so it is not texted from here", "answer", answer.Key, "error", t.keep(answer.Key))
 			continue
@@ -182,6 +183,16 @@ func (t *texter) keep(answer uint64) error {
 	}
 	_, err = fmt.Fprintf(file, "\n%x", answer)
 	return errors.Join(err, file.Sync(), file.Close(), durable.Sync(t.log.Dir()))
+}
+
+// sendAnswer notes that the phone's next text may be about a commander's words.
+func (d *Desk) sendAnswer(ctx context.Context, to, text string) error {
+	d.pacer.change(to, func(all *sentTo) { all.triedAt = time.Now() })
+	err := d.send(ctx, to, text)
+	if err == nil {
+		d.pacer.change(to, func(all *sentTo) { all.answeredAt = time.Now() })
+	}
+	return err
 }
 
 func (d *Desk) send(ctx context.Context, to, text string) error {

@@ -16,13 +16,31 @@ import (
 	"golang.org/x/time/rate"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
 )
 
 // Kannel's bearerbox keeps a text on its disk until a box acknowledges it. Kannel's own smsbox does that at once, and then
 // retries from memory. So the cloudlet takes the smsbox's place, and acknowledges a text only once it is saved.
+//
+// A bearerbox sends only 100 texts ahead of their acknowledgements. So one that cannot be saved is handed back, and comes again after all others.
 
-// mostUnsaved is more texts than a bearerbox sends ahead of their acknowledgements.
-const mostUnsaved = 1000
+const (
+	// mostUnsaved is more than those 100.
+	mostUnsaved = 1000
+	// Texts are handed back after firstRetry, or after handBackPause if mostRefused wait. That keeps the way open, and neither side spins.
+	mostRefused   = 50
+	handBackPause = 50 * time.Millisecond
+)
+
+// boxText is a text from the bearerbox, with the time at which it came.
+type boxText struct {
+	boxMessage
+	came time.Time
+}
+
+func (t boxText) ack(outcome int32) boxMessage {
+	return boxMessage{boxAck, map[string]int32{"#nack": outcome, "#time": t.numbers["#time"]}, map[string]string{"id": t.strings["id"]}}
+}
 
 // bearerbox is the way to one. It is safe for concurrent use.
 type bearerbox struct {
@@ -52,23 +70,40 @@ func (d *Desk) serveBoxOnce(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	d.box.conn.Store(&conn)
 	defer d.box.conn.Store(nil)
-	texts := make(chan boxMessage, mostUnsaved)
+	texts := make(chan boxText, mostUnsaved)
 	both.Go(func() error { return d.box.listen(ctx, conn, texts) })
-	both.Go(func() (err error) {
-		for err = d.box.write(boxMessage{sort: boxAdmin, numbers: map[string]int32{"#command": identifyCommand}}); err == nil; {
-			select {
-			case text := <-texts:
-				err = d.takeFromBox(ctx, text)
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		return err
-	})
+	both.Go(func() error { return d.takeAllFromBox(ctx, texts) })
 	return both.Wait()
 }
 
-func (b *bearerbox) listen(ctx context.Context, conn net.Conn, texts chan<- boxMessage) error {
+func (d *Desk) takeAllFromBox(ctx context.Context, texts <-chan boxText) (err error) {
+	var refused []boxMessage
+	var due <-chan time.Time
+	complaints := rate.Sometimes{First: 10, Interval: time.Minute}
+	for err = d.box.write(boxMessage{sort: boxAdmin, numbers: map[string]int32{"#command": identifyCommand}}); err == nil; {
+		select {
+		case text := <-texts:
+			reply, failure := d.takeFromBox(ctx, text)
+			if failure != nil {
+				complaints.Do(func() { slog.Warn("a text message was not saved", "error", failure) })
+			}
+			if !errors.Is(failure, errNotSaved) {
+				err = d.box.write(append(reply, text.ack(ackTaken))...)
+			} else if refused = append(refused, text.ack(ackNotNow)); len(refused) == 1 {
+				due = time.After(firstRetry)
+			} else if len(refused) == mostRefused {
+				due = time.After(handBackPause)
+			}
+		case <-due:
+			err, refused = d.box.write(refused...), nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (b *bearerbox) listen(ctx context.Context, conn net.Conn, texts chan<- boxText) error {
 	for from := bufio.NewReader(conn); ; {
 		m, err := readBoxMessage(from)
 		switch {
@@ -78,7 +113,7 @@ func (b *bearerbox) listen(ctx context.Context, conn net.Conn, texts chan<- boxM
 			return errors.New("it is stopping") // It waits for its boxes to leave.
 		case m.sort == boxSMS:
 			select {
-			case texts <- m:
+			case texts <- boxText{m, time.Now()}:
 			case <-ctx.Done():
 			}
 		case m.sort == boxAck:
@@ -89,28 +124,21 @@ func (b *bearerbox) listen(ctx context.Context, conn net.Conn, texts chan<- boxM
 	}
 }
 
-// takeFromBox tries until a text is saved, so that later texts do not overtake it.
-func (d *Desk) takeFromBox(ctx context.Context, text boxMessage) error {
-	ack := boxMessage{boxAck, map[string]int32{"#nack": ackTaken, "#time": text.numbers["#time"]}, map[string]string{"id": text.strings["id"]}}
+// takeFromBox returns any reply. While the log takes no report at all, it keeps trying, so that later texts do not overtake this one.
+func (d *Desk) takeFromBox(ctx context.Context, text boxText) ([]boxMessage, error) {
 	if isDeliveryReport := text.numbers["#sms_type"] != fromPhone; isDeliveryReport {
-		return d.box.write(ack)
+		return nil, nil
 	}
 	m := kannelMessage(text.strings["id"], text.strings["sender"], text.strings["msgdata"], int64(text.numbers["#coding"]), int64(uint32(text.numbers["#time"])))
-	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
-		reply, err := d.take(ctx, m)
-		if err != nil {
-			slog.Warn("a text message was not saved", "error", err)
-		}
-		if errors.Is(err, errNotSaved) {
-			if !sleep.For(ctx, wait) {
-				return ctx.Err()
-			}
+	for {
+		reply, err := d.take(ctx, m, text.came)
+		if takesNone := errors.Is(err, store.ErrPaused) || errors.Is(err, store.ErrStalled); takesNone && sleep.For(ctx, firstRetry) {
 			continue
 		}
-		if reply != "" {
-			return d.box.write(d.box.textTo(m.from, reply), ack)
+		if reply == "" {
+			return nil, err
 		}
-		return d.box.write(ack)
+		return []boxMessage{d.box.textTo(m.from, reply)}, nil
 	}
 }
 

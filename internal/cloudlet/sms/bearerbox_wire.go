@@ -19,7 +19,7 @@ const (
 	// The values of sms_type.
 	fromPhone, toPhone = 0, 2
 	// The outcomes in an ack.
-	ackTaken, ackRefused, ackQueued = 0, 1, 3
+	ackTaken, ackRefused, ackNotNow, ackQueued = 0, 1, 2, 3
 
 	longestBoxMessage = 1 << 20
 )

@@ -10,19 +10,28 @@
 // It tells a real victim to reply "REAL", which makes a real call of their last text (drill.go). Their later replies have no such word.
 //
 // The question is in English, Spanish, French, Haitian Creole or Vietnamese, as the message is. For any other it is in English
-// and Spanish, and asks for 1 or 2. Any text that begins with a yes in one of those languages counts as one, for a day. One that
-// names another place than the first text is a call of its own. Only a bare "no" counts as a no, and takes the message that was
-// last asked about off the list of possible pleas. If the cloudlet has restarted since, it does so only for a number with one
-// such message. Someone who has made a call in the last three hours is not asked.
+// and Spanish, and asks for 1 or 2. Someone who has made a call in the last three hours is not asked.
+//
+// For a day, a text answers the last question or commander's answer that its phone was sent before it was written. A reply to a
+// commander is saved as it is. After the question (yesno.go):
+//
+//   - A yes makes a call of the text that was asked about. One that names another place is a call of its own.
+//   - A no takes that text off the list of possible pleas, if it says nothing else but that all are well.
+//   - Any other text that is no call gets the question again. If the pause below forbids that, the first text becomes a call, with
+//     a remark that says why.
+//
+// After a restart, or where the order is unsure, a yes counts. A no then counts only if its phone had nothing else to answer.
 //
 // A number gets each sort of reply at most once in 10 minutes, and that pause doubles with each reply. So a machine that answers
-// every text gets at most four at once, and a slower machine only a few more. A restart of the cloudlet resets the pauses.
+// every text gets at most five at once, and a slower machine only a few more. A restart of the cloudlet resets the pauses.
 //
 // # Order and retries
 //
 // With Kannel, the cloudlet takes the smsbox's place (bearerbox.go). Keep `smsc-id` in deploy/kannel.conf, or a long text comes
 // in parts. Settings with an `account` and a `send_url` in place of `bearerbox` use Kannel's own `smsbox`, which needs
 // `START_SMSBOX=1`. That box loses the texts that it is retrying when it restarts.
+//
+// A text that cannot be saved, as on a full disk, stays with the gateway and holds up no other.
 //
 // Messages can change places when a gateway retries them (order.go). An all-clear therefore marks a row only if its time is later
 // than each of the sender's other messages. Twilio gives no time, so its messages of the two minutes after a restart or a failed
@@ -37,5 +46,5 @@
 // disk or a carrier does not repeat them.
 //
 // Each minute, the cloudlet fetches from Twilio's log any message of over two minutes ago that it lacks, and sends no receipt for
-// it (missed.go).
+// it, but any question (missed.go).
 package sms

@@ -12,22 +12,18 @@ import (
 func (d *Desk) saysNoDrill(r *report.Report) bool { return d.rules().Settings.Drill && r.SaysNoDrill() }
 
 // asRealCall makes a call of such a text. It takes along the words of the one before, which a bare "REAL" is about.
-func (d *Desk) asRealCall(told report.Report) (report.Report, error) {
+func (d *Desk) asRealCall(told report.Report) report.Report {
 	told.Danger = true
-	earlier, err := d.textsOf(told.Reporter, answerFor)
-	if err != nil || len(earlier) == 0 {
-		return told, nil //nolint:nilerr // The call must not wait for its sender's earlier words.
+	if earlier := d.senders.textsOf(told.Reporter); len(earlier) > 0 && !d.namesAnotherPlace(&told, &earlier[len(earlier)-1].Report) {
+		return restating(told, &earlier[len(earlier)-1].Report)
 	}
-	if last := &earlier[len(earlier)-1].Report; !d.namesAnotherPlace(&told, last) {
-		return restating(told, last), nil
-	}
-	return told, nil
+	return told
 }
 
 func (d *Desk) takesForAnActor(number string) bool {
 	if !d.rules().Settings.Drill {
 		return false
 	}
-	texts, _ := d.textsOf(d.reporterOf(number), answerFor) // Those that can be read will do.
+	texts := d.senders.textsOf(d.reporterOf(number))
 	return !slices.ContainsFunc(texts, func(text store.Saved) bool { return text.Report.SaysNoDrill() })
 }

@@ -1,6 +1,7 @@
 package sms
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,12 +56,14 @@ func (d *Desk) checkLog(ctx context.Context, t twilio, now time.Time) error {
 			return err
 		}
 		d.keepOrder(listed)
+		var unsaved error // One that cannot be saved is tried again next time, and holds up no other.
 		for _, m := range slices.Backward(listed) {
 			if isGivenUp := now.Sub(m.sent) >= retriesEndIn; isGivenUp {
-				if err := d.saveMissed(ctx, m); err != nil {
-					return err
-				}
+				unsaved = cmp.Or(d.saveMissed(ctx, m), unsaved)
 			}
+		}
+		if unsaved != nil {
+			return unsaved
 		}
 		if next.Until = now.Add(-listedWithin); !next.Until.After(last.Until) {
 			return nil
@@ -95,8 +98,18 @@ func (d *Desk) saveMissed(ctx context.Context, m message) error {
 	if had, err := d.log.MayHaveHad(told, m.sent); had || err != nil {
 		return err
 	}
-	_, err := d.saveOnce(ctx, *told)
-	return err
+	saved, err := d.saveOnce(ctx, m, *told, m.sent)
+	if err != nil {
+		return err
+	}
+	if sort, about := d.replyTo(&saved); sort.asks() { // A receipt would come too late to be of use.
+		if reply := d.paced(m, sort, about); reply != "" {
+			if err := d.send(ctx, m.from, reply); err != nil {
+				slog.Warn("the sender of a missed message could not be asked whether a life is in danger", "error", err)
+			}
+		}
+	}
+	return nil
 }
 
 // since returns the messages to the cloudlet's number from a time on, the newest first.

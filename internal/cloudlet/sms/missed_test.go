@@ -63,7 +63,12 @@ func TestEachMessageThatTwilioGaveUpIsSavedOnce(t *testing.T) {
 		}
 		catchUp()
 	}
-	err := log.Scan(0, log.Head(), func(saved store.Saved) error { got = append(got, saved.Report.Text); return nil })
+	err := log.Scan(0, log.Head(), func(saved store.Saved) error {
+		if isAText := saved.Report.Remarks != unclearRemark; isAText { // These words may be pleas, and answer no question.
+			got = append(got, saved.Report.Text)
+		}
+		return nil
+	})
 	slices.Sort(got)
 	if slices.Sort(want); err != nil || !slices.Equal(got, want) {
 		t.Errorf("the cloudlet has %q, after %v", got, err)
@@ -90,6 +95,6 @@ func TestAMissedMessageIsDatedBeforeItsSendersNext(t *testing.T) {
 }
 
 func (d *Desk) takes(t testing.TB, m message) error {
-	_, err := d.take(t.Context(), m)
+	_, err := d.take(t.Context(), m, time.Now())
 	return err
 }

@@ -28,6 +28,9 @@ func (b *backlog) interrupt() {
 	b.resumed = time.Now()
 }
 
+// mayHold reports whether a text may be a retry, with nothing to tell when it was written.
+func (b *backlog) mayHold(m message) bool { return m.sent.IsZero() && b.timeOf(m) != "" }
+
 // timeOf returns the time of a text's report: the gateway's, or else one and the same for all that may be retries, so that none counts as later.
 func (b *backlog) timeOf(m message) string {
 	b.mu.Lock()

@@ -15,10 +15,15 @@ const (
 	keptSenders = 1 << 14
 )
 
-// pacer decides which replies are sent. It is safe for concurrent use.
+// pacer knows what each number was sent, and decides which replies are. It is safe for concurrent use.
 type pacer struct {
 	mu   sync.Mutex
-	sent *lru.Cache[string, [sortsOfReply]lastReply]
+	sent *lru.Cache[string, sentTo]
+}
+
+type sentTo struct {
+	replies [sortsOfReply]lastReply
+	prompts
 }
 
 type lastReply struct {
@@ -28,27 +33,66 @@ type lastReply struct {
 	pause time.Duration
 }
 
+// prompts are the last things that a phone was sent, and may answer.
+type prompts struct {
+	// asked is the ID of the text that the question was last about, since askedAt.
+	asked   string
+	askedAt time.Time
+	// A commander's answer may have gone at triedAt, and has at answeredAt.
+	triedAt, answeredAt time.Time
+}
+
 func newPacer() *pacer {
-	sent, _ := lru.New[string, [sortsOfReply]lastReply](keptSenders) // only a size below 1 fails
+	sent, _ := lru.New[string, sentTo](keptSenders) // only a size below 1 fails
 	return &pacer{sent: sent}
 }
 
 // allows also lets a gateway's retry have its reply again, since the first cannot have arrived.
-func (p *pacer) allows(m message, sort sortOfReply, now time.Time) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	all, _ := p.sent.Get(m.from)
-	last := all[sort]
-	if isRetry := last.to == m.id; isRetry || now.Sub(last.at) < last.pause {
-		return isRetry
-	}
-	all[sort] = lastReply{m.id, now, max(2*last.pause, firstPause)}
-	p.sent.Add(m.from, all)
-	return true
+func (p *pacer) allows(m message, sort sortOfReply, now time.Time) (allowed bool) {
+	p.change(m.from, func(all *sentTo) {
+		last := &all.replies[sort]
+		allowed = last.allows(m, now)
+		if allowed && last.to != m.id {
+			*last = lastReply{m.id, now, max(2*last.pause, firstPause)}
+		}
+	})
+	return allowed
 }
 
-// lastAsked returns the ID of the last message from a number that got the question, or "".
-func (p *pacer) lastAsked(number string) string {
+func (p *pacer) wouldAllow(m message, sort sortOfReply, now time.Time) bool {
+	all, _ := p.sent.Peek(m.from)
+	return all.replies[sort].allows(m, now)
+}
+
+func (last lastReply) allows(m message, now time.Time) bool {
+	return last.to == m.id || now.Sub(last.at) >= last.pause
+}
+
+// noteAsked keeps the time of a question that is only repeated, unless a commander's answer has come between.
+func (p *pacer) noteAsked(number, about string, now time.Time) {
+	p.change(number, func(all *sentTo) {
+		if all.asked != about || all.triedAt.After(all.askedAt) {
+			all.asked, all.askedAt = about, now
+		}
+	})
+}
+
+func (p *pacer) change(number string, edit func(*sentTo)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all, _ := p.sent.Get(number)
+	edit(&all)
+	p.sent.Add(number, all)
+}
+
+// promptsTo knows nothing from before a restart.
+func (p *pacer) promptsTo(number string) prompts {
 	all, _ := p.sent.Peek(number)
-	return all[question].to
+	return all.prompts
+}
+
+// gotAgain reports whether a message was the last of its number to be answered with the second question.
+func (p *pacer) gotAgain(m message) bool {
+	all, _ := p.sent.Peek(m.from)
+	return all.replies[questionAgain].to == m.id
 }

@@ -12,38 +12,58 @@ import (
 )
 
 // The sender of a message that is no call, and may be a plea, is asked whether a life is in danger. Their answer is saved as a
-// correction of that message, with the form's tick for a yes. An answer is about the message that was last asked about.
+// correction of that message, with the form's tick for a yes.
+//
+// A text answers the last question, or commander's answer, that its phone was sent before it was written. Where that is not
+// known, a yes counts and a no does not. Any other text that follows the question gets it again, or else makes a call.
 
 const (
-	// An answer is matched among the reports of the last answerFor, and at most the last mostSearched, searchStep at a time.
-	answerFor    = 24 * time.Hour
-	mostSearched = 200_000
-	searchStep   = 2000
-	// noRemark shows a commander the answer, which the reader of the report does not get.
-	noRemark = "Is a life in danger: "
+	// These remarks show a commander what the reader of the report does not get.
+	noRemark      = "Is a life in danger: "
+	unclearRemark = "Asked whether a life is in danger, and did not say no"
+	// unclearSuffix ends the ID of the call that such a remark is on.
+	unclearSuffix = "-unanswered"
 )
+
+// turn is what a text means in the talk with its phone.
+type turn struct {
+	// text is what is saved for it, and call, unless nil, what is saved first because it is no answer.
+	text report.Report
+	call *report.Report
+	// again, unless nil, is the text that its sender is to be asked about once more.
+	again *report.Report
+}
 
 func (d *Desk) reader() *feature.Extractor { return feature.ExtractorOf(d.rules().Vocabulary()) }
 
-// replyTo returns the reply to a report that has been saved, and its language.
-func (d *Desk) replyTo(saved *report.Report) (_ sortOfReply, language string) {
-	language = d.reader().LanguageOf(saved.Text)
+// replyTo returns the reply to a turn that has been saved, and the text that the reply is about.
+func (d *Desk) replyTo(t *turn) (_ sortOfReply, about *report.Report) {
+	saved := &t.text
 	switch {
 	case saved.NoDanger:
-		return noReply, ""
+		return noReply, saved
 	case d.saysNoDrill(saved):
-		return realReceipt, ""
+		return realReceipt, saved
 	case saved.Danger:
-		asked, _, _ := strings.Cut(saved.Text, "\n")
-		return calledReceipt, d.reader().LanguageOf(asked)
-	case d.reader().Extract(saved, nil).PleaChance == 0:
-		return receipt, language
+		return calledReceipt, saved
+	case t.call != nil:
+		return calledReceipt, t.call
+	case t.again != nil:
+		return questionAgain, t.again
+	// What a caller writes reaches the commanders anyway.
+	case !d.isDoubtful(store.Saved{Report: *saved}) || d.hasJustCalled(d.senders.textsOf(saved.Reporter)):
+		return receipt, saved
 	}
-	// What a caller writes reaches the commanders anyway. In doubt they are asked.
-	if earlier, _ := d.textsOf(saved.Reporter, call.FollowFor); slices.ContainsFunc(earlier, d.isCall) {
-		return receipt, language
+	return question, saved
+}
+
+// languageOf goes by the words that were asked about, if a report has their answer too.
+func (d *Desk) languageOf(r *report.Report) string {
+	text := r.Text
+	if r.Danger {
+		text, _, _ = strings.Cut(text, "\n")
 	}
-	return question, language
+	return d.reader().LanguageOf(text)
 }
 
 func (d *Desk) isCall(text store.Saved) bool { return d.reader().Extract(&text.Report, nil).Danger }
@@ -52,48 +72,115 @@ func (d *Desk) isDoubtful(text store.Saved) bool {
 	return d.reader().Extract(&text.Report, nil).PleaChance > 0
 }
 
-// asAnswer returns a yes or a no as the correction that it makes, and any other message as it is.
-func (d *Desk) asAnswer(told report.Report) (report.Report, error) {
+// hasJustCalled reports whether one of a sender's texts is a call that the hubs still follow.
+func (d *Desk) hasJustCalled(texts []store.Saved) bool {
+	newest := d.senders.lastStamp()
+	return slices.ContainsFunc(texts, func(text store.Saved) bool { return newest.Sub(text.Received) < call.FollowFor && d.isCall(text) })
+}
+
+// turnOf reads a text that is not saved yet. It was written at some time up to writtenBy.
+func (d *Desk) turnOf(m message, told report.Report, writtenBy time.Time) turn {
 	if d.saysNoDrill(&told) {
-		return d.asRealCall(told)
+		return turn{text: d.asRealCall(told)}
 	}
-	yes := saysYes(told.Text)
-	if !yes && !saysNo(told.Text) {
-		return told, nil
+	sent, texts := d.pacer.promptsTo(m.from), d.senders.textsOf(told.Reporter)
+	mayBeLate := d.backlog.mayHold(m)
+	if answersACommander := sent.answeredAt.After(sent.askedAt) && sent.answeredAt.Before(writtenBy); answersACommander && (!mayBeLate || !saysYes(told.Text, "")) {
+		return turn{text: told}
 	}
-	earlier, err := d.textsOf(told.Reporter, answerFor)
-	if err != nil {
-		return told, err
+	open := d.askable(texts, sent.asked)
+	if earlier := slices.DeleteFunc(slices.Clone(open), func(text store.Saved) bool { return isLater(&text.Report, &told) }); len(earlier) > 0 {
+		open = earlier
 	}
-	// Only what has come since the sender's last call, and the hours that follow it, can have been asked about.
-	for i, text := range slices.Backward(earlier) {
-		if d.isCall(text) {
-			earlier = slices.DeleteFunc(earlier[i+1:], func(later store.Saved) bool { return later.Received.Sub(text.Received) < call.FollowFor })
-			break
-		}
+	if len(open) == 0 {
+		return turn{text: told}
 	}
-	// A yes may also follow a no.
-	open := slices.DeleteFunc(earlier, func(text store.Saved) bool { return !d.isDoubtful(text) && (!yes || !text.Report.NoDanger) })
-	lastAsked := d.pacer.lastAsked(told.Contact)
+	// A restart forgets which text was asked about, and a late text was written before the newest question.
 	i := slices.IndexFunc(open, func(text store.Saved) bool {
-		return lastAsked != "" && (text.Report.ID == lastAsked || text.Report.CorrectsID == lastAsked)
+		return text.Report.ID == sent.asked || isVersionOf(&text.Report, sent.asked)
 	})
-	// A restart forgets which was asked about. A yes is then about the newest, and a no counts only if there is just one.
-	if isPlain := yes || lastAsked == "" && len(open) == 1; i < 0 && isPlain {
+	wasAsked := i >= 0
+	if !wasAsked {
 		i = len(open) - 1
 	}
-	if i < 0 {
-		return told, nil
-	}
 	asked := &open[i].Report
-	if told.Danger = yes; yes && d.namesAnotherPlace(&told, asked) {
-		return told, nil // It is a call by itself, since one row cannot be in two places.
+	if saysYes(told.Text, d.languageOf(asked)) {
+		if told.Danger = true; d.namesAnotherPlace(&told, asked) {
+			return turn{text: told} // It is a call by itself, since one row cannot be in two places.
+		}
+		return turn{text: restating(told, asked)}
 	}
-	if told.CorrectsID = asked.ID; !yes {
-		told.NoDanger, told.Text, told.Remarks = true, asked.Text, noRemark+told.Text
-		return told, nil
+	precedesTheQuestion := isLater(asked, &told) || sent.askedAt.After(writtenBy) && wasAsked
+	if asked.NoDanger || precedesTheQuestion {
+		return turn{text: told}
 	}
-	return restating(told, asked), nil
+	isSure, isNo := wasAsked && !mayBeLate && !sent.triedAt.After(sent.askedAt), saysNo(told.Text)
+	hadNothingElseToAnswer := func() bool {
+		return len(open) == 1 && !d.hasAnAnswer(texts) && (wasAsked || !slices.ContainsFunc(texts, d.isCall))
+	}
+	if isNo && (isSure || hadNothingElseToAnswer()) {
+		told.CorrectsID, told.NoDanger, told.Text, told.Remarks = asked.ID, true, asked.Text, noRemark+told.Text
+		return turn{text: told}
+	}
+	wasSentAnotherQuestion, makesACall := !wasAsked && sent.asked != "", !isNo && d.isCall(store.Saved{Report: told})
+	if wasSentAnotherQuestion || makesACall || !phoneNumber.MatchString(m.from) || d.hasJustCalled(texts) {
+		return turn{text: told}
+	}
+	return d.pressFor(m, told, asked, isNo)
+}
+
+// pressFor returns the turn of a text that leaves the question about an earlier one open.
+func (d *Desk) pressFor(m message, told report.Report, asked *report.Report, isNo bool) turn {
+	mayBeAPlea := !isNo && d.isDoubtful(store.Saved{Report: told})
+	switch now := time.Now(); {
+	case mayBeAPlea && d.pacer.wouldAllow(m, question, now): // It gets a question of its own.
+		return turn{text: told}
+	case !isNo && !d.pacer.wouldAllow(m, questionAgain, now):
+		return turn{text: told, call: new(unclearCall(told, asked.ID, asked.Text))}
+	case mayBeAPlea && d.namesAnotherPlace(&told, asked):
+		return turn{text: told, again: &told}
+	}
+	return turn{text: told, again: asked}
+}
+
+// unclearCall returns the call that a text makes of an earlier one, by not answering the question about it.
+func unclearCall(told report.Report, askedID, askedText string) report.Report {
+	told.ID, told.CorrectsID, told.Text, told.Remarks, told.Danger = told.ID+unclearSuffix, askedID, askedText, unclearRemark, true
+	return told
+}
+
+// askable returns those of a sender's texts that a yes may be about: the one that was asked about, and any other that can have been. A yes may follow a no.
+func (d *Desk) askable(texts []store.Saved, asked string) (open []store.Saved) {
+	var called *time.Time
+	for _, text := range texts {
+		followsACall := called != nil && text.Received.Sub(*called) < call.FollowFor
+		switch read := d.reader().Extract(&text.Report, nil); {
+		case read.Danger && text.Report.IsCorrection():
+			open, called = nil, &text.Received // The question has had its yes.
+		case read.Danger:
+			called = &text.Received
+		case text.Report.ID == asked || text.Report.NoDanger || read.PleaChance > 0 && !followsACall:
+			open = append(open, text)
+		}
+	}
+	return open
+}
+
+func isVersionOf(r *report.Report, id string) bool { return id != "" && r.CorrectsID == id }
+
+// isLater reports whether one text is known to have been written after another.
+func isLater(a, b *report.Report) bool {
+	ofA, hasA := report.ParseTime(a.Time)
+	ofB, hasB := report.ParseTime(b.Time)
+	return hasA && hasB && ofA.After(ofB)
+}
+
+// hasAnAnswer reports whether a commander has answered any of some texts.
+func (d *Desk) hasAnAnswer(texts []store.Saved) bool {
+	answers, _, _ := d.answers(0)
+	return slices.ContainsFunc(answers, func(answer call.Reply) bool {
+		return slices.ContainsFunc(texts, func(text store.Saved) bool { return slices.Contains(answer.To, text.Report.Origin.ID) })
+	})
 }
 
 // restating returns an answer that replaces an earlier text, and has its words. The sender's other texts may be about other places, so the hubs relate them to the call.
@@ -112,42 +199,7 @@ func (d *Desk) namesAnotherPlace(answer, asked *report.Report) bool {
 	return len(known) > 0 && slices.ContainsFunc(d.reader().Extract(answer, nil).Phrases, isNew)
 }
 
-// isAnswerIn reports whether a saved report is what asAnswer made of a text.
+// isAnswerIn reports whether a saved report is what turnOf made of a text.
 func isAnswerIn(saved *report.Report, text string) bool {
 	return saved.Danger && saved.Text == text || saved.IsCorrection() && (strings.HasSuffix(saved.Text, "\n"+text) || saved.Remarks == noRemark+text)
-}
-
-// textsOf returns, the oldest first, a sender's texts of the log's last hours that no answer has replaced.
-func (d *Desk) textsOf(reporter string, within time.Duration) (texts []store.Saved, err error) {
-	var newest time.Time
-	isOld := func(saved store.Saved) bool { return !saved.Received.IsZero() && newest.Sub(saved.Received) > within }
-	head, hasPassed := d.log.Head(), false
-	for through := head; through > 0 && head-through < mostSearched && !hasPassed && err == nil; {
-		after, step := through-min(through, searchStep), []store.Saved{}
-		err = store.ScanPastDamage(d.log, after, through, func(saved store.Saved) error {
-			if saved.Received.After(newest) {
-				newest = saved.Received
-			}
-			if hasPassed = hasPassed || isOld(saved); saved.Report.Reporter == reporter {
-				step = append(step, saved)
-			}
-			return nil
-		}, func(uint64) {})
-		texts, through = append(step, texts...), after
-	}
-	if mode, _ := d.log.Mode(); mode == store.Holding && err == nil {
-		err = d.log.EachHeld(func(saved store.Saved, _ []store.Digest) error {
-			if saved.Report.Reporter == reporter {
-				texts = append(texts, saved)
-			}
-			return nil
-		})
-	}
-	replaced := map[string]bool{}
-	for i, text := range texts {
-		if replaced[text.Report.CorrectsID] = true; text.Received.IsZero() { // It has come since the cloudlet last knew the time.
-			texts[i].Received = newest
-		}
-	}
-	return slices.DeleteFunc(texts, func(text store.Saved) bool { return replaced[text.Report.ID] || isOld(text) }), err
 }

@@ -29,7 +29,7 @@ func TestAYesMakesACallOfTheTextThatWasAskedAbout(t *testing.T) {
 		}
 		d.texts(2, "A tree is down at 45 Pine Road")
 		// The cloudlet restarts, and the gateway sends the answer twice.
-		d = New(config.SMS{Gateway: config.Kannel, Secret: secret}, log, builtIn, nil)
+		d = New(config.SMS{Gateway: config.Kannel, Secret: secret}, log, builtIn, noAnswers)
 		for range 2 {
 			if reply := d.texts(3, yes); !strings.Contains(reply, "now a call for help") {
 				t.Errorf("%q gets %q", yes, reply)
@@ -112,7 +112,8 @@ func TestTheReplyToAYesIsInTheSendersLanguage(t *testing.T) {
 		"the water is getting closer to the house": "en", "el agua se acerca cada vez más a la casa": "es", "l'eau se rapproche de la maison": "fr",
 		"dlo a ap monte nan kay la": "ht", "nước đang dâng lên gần nhà": "vi", "wir sitzen auf dem dach fest und das wasser steigt": "",
 	} {
-		if sort, got := d.replyTo(&report.Report{Text: text + "\n1", Danger: true}); sort != calledReceipt || got != want {
+		sort, about := d.replyTo(&turn{text: report.Report{Text: text + "\n1", Danger: true}})
+		if got := d.languageOf(about); sort != calledReceipt || got != want {
 			t.Errorf("%q is answered in %q", text, got)
 		}
 	}

@@ -31,10 +31,12 @@ type Log interface {
 	FindOrigin(report.OriginID) (store.Saved, error)
 	Find(reporter, id string) (store.Saved, error)
 	MayHaveHad(r *report.Report, sent time.Time) (bool, error)
+	Get(seq uint64) (store.Saved, error)
 	Head() uint64
 	Dir() string
 	Mode() (store.Mode, <-chan struct{})
 	Scan(after, through uint64, fn func(store.Saved) error) error
+	ScanHeld(after uint64, fn func(place uint64, saved store.Saved) error) error
 	EachHeld(func(store.Saved, []store.Digest) error) error
 }
 
@@ -73,11 +75,12 @@ type Desk struct {
 	answers Answers
 	backlog backlog
 	pacer   *pacer
+	senders *senders
 }
 
 // New returns a desk for checked settings.
 func New(settings config.SMS, log Log, current func() *rules.Rules, answers Answers) *Desk {
-	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers, pacer: newPacer()}
+	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers, pacer: newPacer(), senders: &senders{log: log}}
 	if settings.Gateway == config.Twilio {
 		d.gateway = twilio(settings)
 	}
@@ -98,7 +101,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m, err := d.read(r)
 	var reply string
 	if err == nil {
-		reply, err = d.take(r.Context(), m)
+		reply, err = d.take(r.Context(), m, time.Now())
 	}
 	switch {
 	case errors.Is(err, errForged):
@@ -112,28 +115,36 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// take saves a message, and returns what to text back, or "".
-func (d *Desk) take(ctx context.Context, m message) (reply string, _ error) {
+// take saves a message, and returns what to text back, or "". It was written at some time up to writtenBy.
+func (d *Desk) take(ctx context.Context, m message, writtenBy time.Time) (reply string, _ error) {
 	if m.id == "" || m.from == "" {
 		return "", errors.New("the message lacks its ID or its sender; set the gateway up as in docs/sms.md")
 	}
-	sort, language := noWords, ""
-	if !m.isEmpty() {
-		told := d.reportOf(m)
-		if err := told.Validate(0); err != nil {
-			return "", err
-		}
-		saved, err := d.save(ctx, *told)
-		if err != nil {
-			d.backlog.interrupt()
-			return "", fmt.Errorf("%w: %w", errNotSaved, err)
-		}
-		sort, language = d.replyTo(&saved)
+	told := d.reportOf(m)
+	if m.isEmpty() {
+		return d.paced(m, noWords, told), nil
 	}
+	if err := told.Validate(0); err != nil {
+		return "", err
+	}
+	saved, err := d.save(ctx, m, *told, writtenBy)
+	if err != nil {
+		d.backlog.interrupt()
+		return "", fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	sort, about := d.replyTo(&saved)
+	return d.paced(m, sort, about), nil
+}
+
+// paced returns the words of a reply, and notes that it is sent, or else "".
+func (d *Desk) paced(m message, sort sortOfReply, about *report.Report) string {
 	if sort == noReply || !phoneNumber.MatchString(m.from) || !d.pacer.allows(m, sort, time.Now()) {
-		return "", nil
+		return ""
 	}
-	return textOf(sort, language, sort == realReceipt || d.takesForAnActor(m.from)), nil
+	if sort.asks() {
+		d.pacer.noteAsked(m.from, about.ID, time.Now())
+	}
+	return textOf(sort, d.languageOf(about), sort == realReceipt || d.takesForAnActor(m.from))
 }
 
 func (m message) isEmpty() bool { return strings.TrimSpace(m.text) == "" }
@@ -152,29 +163,45 @@ func refuse(w http.ResponseWriter, status int, err error) {
 	http.Error(w, err.Error(), status)
 }
 
-// save returns a message's report as it is saved. It keeps both messages if a gateway has given two the same ID.
-func (d *Desk) save(ctx context.Context, told report.Report) (report.Report, error) {
-	saved, err := d.saveOnce(ctx, told)
+// save returns a message's turn as it is saved. It keeps both messages if a gateway has given two the same ID.
+func (d *Desk) save(ctx context.Context, m message, told report.Report, writtenBy time.Time) (turn, error) {
+	saved, err := d.saveOnce(ctx, m, told, writtenBy)
 	if errors.Is(err, store.ErrConflict) {
 		told.ID = fmt.Sprintf("%x", sha256.Sum256([]byte(told.ID+"\n"+told.Text)))
-		return d.saveOnce(ctx, told)
+		return d.saveOnce(ctx, m, told, writtenBy)
 	}
 	return saved, err
 }
 
-// saveOnce makes of a retry just what it made of the first try.
-func (d *Desk) saveOnce(ctx context.Context, told report.Report) (_ report.Report, err error) {
+// saveOnce saves a turn's call first, so that none is lost once its text is saved.
+func (d *Desk) saveOnce(ctx context.Context, m message, told report.Report, writtenBy time.Time) (t turn, err error) {
 	if first, unknown := d.log.Find(told.Reporter, told.ID); unknown != nil {
-		told, err = d.asAnswer(told)
-	} else if was := &first.Report; isAnswerIn(was, told.Text) {
-		told.Time, told.Text, told.Remarks, told.Danger, told.NoDanger, told.CorrectsID = was.Time, was.Text, was.Remarks, was.Danger, was.NoDanger, was.CorrectsID
+		t = d.turnOf(m, told, writtenBy)
 	} else {
-		told.Time = was.Time
+		t = d.repeatOf(m, told, &first.Report)
+	}
+	if t.call != nil {
+		_, _, err = d.log.Save(ctx, new(*t.call), nil)
 	}
 	if err == nil {
-		_, _, err = d.log.Save(ctx, new(told), nil)
+		_, _, err = d.log.Save(ctx, new(t.text), nil)
 	}
-	return told, err
+	return t, err
+}
+
+// repeatOf makes of a retry just what was made of the first try.
+func (d *Desk) repeatOf(m message, told report.Report, was *report.Report) turn {
+	told.Time = was.Time
+	if isAnswerIn(was, told.Text) {
+		told.Text, told.Remarks, told.Danger, told.NoDanger, told.CorrectsID = was.Text, was.Remarks, was.Danger, was.NoDanger, was.CorrectsID
+	}
+	if made, err := d.log.Find(told.Reporter, told.ID+unclearSuffix); err == nil {
+		return turn{text: told, call: new(unclearCall(told, made.Report.CorrectsID, made.Report.Text))}
+	}
+	if asked, err := d.log.Find(told.Reporter, d.pacer.promptsTo(m.from).asked); err == nil && d.pacer.gotAgain(m) {
+		return turn{text: told, again: &asked.Report}
+	}
+	return turn{text: told}
 }
 
 // reporterOf cannot be worked out from the number, or anybody could send another's all-clear, or read their answers.

@@ -26,8 +26,10 @@ func newDesk(t testing.TB, gateway string) (*Desk, *store.Store) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { log.Close() })
-	return New(config.SMS{Gateway: gateway, Secret: secret, WebhookURL: "https://sms.example.org/v1/sms"}, log, builtIn, nil), log
+	return New(config.SMS{Gateway: gateway, Secret: secret, WebhookURL: "https://sms.example.org/v1/sms"}, log, builtIn, noAnswers), log
 }
+
+func noAnswers(uint64) ([]call.Reply, uint64, <-chan struct{}) { return nil, 0, nil }
 
 func fromKannel(d *Desk, query string) *httptest.ResponseRecorder {
 	r, w := httptest.NewRequest(http.MethodGet, Path, nil), httptest.NewRecorder()

@@ -1,13 +1,5 @@
 package sms
 
-import (
-	"slices"
-	"strings"
-	"unicode"
-
-	"github.com/gosimple/unidecode"
-)
-
 // A model wrote the translations, and no native speaker has checked them. Each whole reply fits one message in GSM's alphabet.
 
 // sortOfReply is one of the texts that a cloudlet sends by itself.
@@ -17,12 +9,16 @@ const (
 	receipt sortOfReply = iota
 	noWords
 	question
+	// questionAgain follows a text that does not answer the question.
+	questionAgain
 	calledReceipt
 	// realReceipt is for a sender who says, in a drill, that the emergency is real.
 	realReceipt
 	sortsOfReply
 	noReply = sortsOfReply
 )
+
+func (s sortOfReply) asks() bool { return s == question || s == questionAgain }
 
 //nolint:misspell // Spanish
 const (
@@ -67,7 +63,7 @@ func textOf(sort sortOfReply, language string, drill bool) string {
 	switch {
 	case sort == realReceipt && drill:
 		return realReply
-	case sort == question:
+	case sort.asks():
 		return lead + " " + book.question
 	case sort == calledReceipt:
 		return lead + " " + called
@@ -77,21 +73,4 @@ func textOf(sort sortOfReply, language string, drill bool) string {
 		return emptyReply
 	}
 	return savedReply
-}
-
-func plainWords(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(unidecode.Unidecode(text)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-}
-
-// saysYes is true of any text that begins with a yes, since a needless call costs less than a missed one.
-func saysYes(text string) bool {
-	words := plainWords(text)
-	return len(words) > 0 && (slices.Contains(strings.Fields("yes yeah yep yea si oui wi co vang"), words[0]) || isOnly(words, "y 1"))
-}
-
-// saysNo is true only of a bare no: "no power, no way out" is none.
-func saysNo(text string) bool { return isOnly(plainWords(text), "no n nope non khong 2") }
-
-func isOnly(words []string, oneOf string) bool {
-	return len(words) == 1 && slices.Contains(strings.Fields(oneOf), words[0])
 }
