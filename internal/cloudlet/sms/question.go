@@ -8,6 +8,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 )
 
@@ -34,7 +35,20 @@ type turn struct {
 	again *report.Report
 }
 
-func (d *Desk) reader() *feature.Extractor { return feature.ExtractorOf(d.rules().Vocabulary()) }
+// readerOf is the reader of one version of the rules, which takes long to look up.
+type readerOf struct {
+	rules *rules.Rules
+	*feature.Extractor
+}
+
+func (d *Desk) reader() *feature.Extractor {
+	last, now := d.lastReader.Load(), d.rules()
+	if last == nil || last.rules != now {
+		last = &readerOf{now, feature.ExtractorOf(now.Vocabulary())}
+		d.lastReader.Store(last)
+	}
+	return last.Extractor
+}
 
 // replyTo returns the reply to a turn that has been saved, and the text that the reply is about.
 func (d *Desk) replyTo(t *turn) (_ sortOfReply, about *report.Report) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -76,6 +77,8 @@ type Desk struct {
 	backlog backlog
 	pacer   *pacer
 	senders *senders
+
+	lastReader atomic.Pointer[readerOf]
 }
 
 // New returns a desk for checked settings.
