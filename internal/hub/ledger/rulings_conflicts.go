@@ -52,16 +52,18 @@ func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
 // checkIncident refuses a closing whose author has not read all that people have said of its incident.
 // Otherwise it returns what this hub has read of that, so that a handling which it lacks refuses the closing too.
 func (l *Ledger) checkIncident(r rules.Ruling, key string, c Conditions) (*handlingsRead, error) {
-	if c.SeenIncident == nil || !r.Action.Closes() || len(r.Events) != 1 {
+	newest, _ := l.NewestRules()
+	closed := closedBy(r, newest.Rulings)
+	if c.SeenIncident == nil || len(closed) != 1 {
 		return nil, nil
 	}
 	l.mu.RLock()
-	isRetry, read := l.mem.keys[key] != nil, &handlingsRead{l.mem.withWaitingMerges(r.Events[0]), l.mem.incidents.handlings.Len()}
+	isRetry, read := l.mem.keys[key] != nil, &handlingsRead{l.mem.withWaitingMerges(closed[0]), l.mem.incidents.handlings.Len()}
 	l.mu.RUnlock()
 	if isRetry {
 		return nil, nil
 	}
-	own, _ := l.Incident(r.Events[0])
+	own, _ := l.Incident(closed[0])
 	for _, event := range slices.Clone(read.Events) {
 		in, _ := l.Incident(event)
 		read.Events = append(read.Events, in.Events...)
@@ -75,6 +77,18 @@ func (l *Ledger) checkIncident(r rules.Ruling, key string, c Conditions) (*handl
 			cmp.Or(unseen.By, "someone"))}
 	}
 	return read, nil
+}
+
+// closedBy returns the events of a closing, or of the closing that an undo puts in force again.
+func closedBy(r rules.Ruling, earlier []rules.Ruling) []string {
+	isUndone := false
+	for r.Action == rules.Undo && 0 < r.Undoes && r.Undoes <= uint64(len(earlier)) {
+		r, isUndone = earlier[r.Undoes-1], !isUndone
+	}
+	if isUndone || !r.Action.Closes() {
+		return nil
+	}
+	return r.Events
 }
 
 // withWaitingMerges returns an event, and those that rulings join to it which no ranking follows yet.

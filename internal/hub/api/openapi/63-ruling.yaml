@@ -40,7 +40,7 @@
         undoes: *integer
         last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of (`changes` in /v1/status), or 0 for none. By default the hub's newest. A later merge or split of its event makes a closing a 409. Closing an ID that has just been merged away closes only its own reports."}
         seen: {type: integer, writeOnly: true, description: How many rulings the author knew of (`rulings` in /v1/status). A later one on the same subject makes this a 409.}
-        seen_incident: {type: integer, writeOnly: true, description: "For resolve and mark-false, the `version` of the event's incident that the author read, or 0 if it had none. A later update by a person makes this a 409, as does a merge with an incident that someone has in hand."}
+        seen_incident: {type: integer, writeOnly: true, description: "For resolve, mark-false and an undo that restores one, the `version` of the event's incident that the author read, or 0 if it had none. A later update by a person makes this a 409, as does a merge with an incident that someone has in hand."}
         expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
     RulesReceipt:
       type: object

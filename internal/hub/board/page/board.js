@@ -21,6 +21,7 @@ import { rulingsView } from "./rulings.js";
 import { scenesView } from "./scenes.js";
 import { statusView } from "./status.js";
 import { Steadiness } from "./steady.js";
+import { lostSinceRanking } from "./tally.js";
 import { showTimeline } from "./timeline.js";
 import { learnNames, messageOf, nameTheRegion } from "./words.js";
 
@@ -101,6 +102,8 @@ export class Board {
   #ownRuling = 0;
   #failed = false;
   #linksShown = "";
+  /** The reader's cloudlets that had been lost since the ranking, when the view was last asked for. */
+  #lostShown = "";
   #gravestPinned = "";
   #newCalls = false;
   #showingCalls = false;
@@ -274,6 +277,7 @@ export class Board {
     const turn = ++this.#showing;
     const isOnShow = () => byId("view").dataset.hash === address;
     this.#dueSince ??= Date.now();
+    this.#lostShown = JSON.stringify(lostSinceRanking(this));
     /** @type {Shown} */
     let shown;
     try {
@@ -461,6 +465,7 @@ export class Board {
       this.#fetchContext();
     } else if (view === "live" && this.late.some((e) => this.#mayGainMore(e))) this.#inTurn("late", () => this.#fetchLate());
     else if (changeBetweenRankings.includes(view)) this.#renewInTurn();
+    if (this.#lostShown !== JSON.stringify(lostSinceRanking(this))) this.#renewInTurn();
     const showsDurations = this.silences.length > 0 || !!this.status?.idle?.length || this.latest?.complete === false;
     if (!showsDurations || this.#steadiness.pressed) return;
     showPanels(this, this.#shown);

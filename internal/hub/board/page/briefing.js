@@ -10,6 +10,7 @@ import { byUrgency, changeLines, groupName, idleSites, silence, totalsByWeight, 
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { lasting } from "./session.js";
 import { fit } from "./sheet.js";
+import { lostSinceRanking } from "./tally.js";
 import { nearest, publishedEpochs } from "./timeline.js";
 import { weightsInWords } from "./weights.js";
 import { arrears, clock, cloudletName, count, coverage, disputes, districtName, duration, firstFew, position, reason, whyNot } from "./words.js";
@@ -61,7 +62,7 @@ export async function briefingView(board, argument) {
   ]);
   const sums = totals(latest);
   const sections = fit(present([...paragraphs, sums]), present([
-    scenes(board, facts.scenes, district),
+    scenes(board, facts, district),
     leaders(board, facts, district, since),
     lifelines(latest, district ? [] : districts),
     !district && districts.length > 0 && { title: `Districts (${districts.length}), the worst first`, ...overview(board, worstFirst(districts).slice(0, mostRows)), total: districts.length, least: 5, more: "#/districts" },
@@ -148,18 +149,21 @@ function warnings(board, { latest, districts }, district, changes) {
    */
   const warning = (lead, items, name) => items.length > 0 && make("p", "warning", make("strong", "", lead + ": "), ...firstFew(items, mostNames, name, "; "), ".");
   const missing = latest.district ? latest.missing : byUrgency(latest.missing);
-  const places = new Map(missing.map((m, i) => [m.id, i]));
-  const lastLost = (/** @type {District} */ d) => Math.max(-1, ...d.missing.map((id) => places.get(id) ?? -1));
+  const lost = lostSinceRanking(board, district);
+  const unheard = [...missing, ...board.silentSince(latest).toSorted((a, b) => Date.parse(a.since) - Date.parse(b.since))];
+  const places = new Map(unheard.map((m, i) => [m.id, i]));
+  const lastLost = (/** @type {District} */ d) => Math.max(-1, ...d.missing.map((id) => places.get(id) ?? unheard.length));
   const dark = districts.filter(isSilent).sort((a, b) => lastLost(a) - lastLost(b));
   const idle = idleSites(board, district);
   return [
     warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").toReversed(), (c) => c.note ?? ""),
     warning(`${count(dark.length, "district")} silent, from which no call can come`, dark, (d) => {
-      const last = missing[lastLost(d)];
-      return make("span", "", link(addressOf(d.id), isolated(d.name)), ` (${last ? silence(board, last, latest) : "no cloudlet"})`);
+      const last = unheard[lastLost(d)];
+      return make("span", "", link(addressOf(d.id), isolated(d.name)), ` (${last ? silence(board, last, latest) : d.cloudlets > 0 ? "just lost" : "no cloudlet"})`);
     }),
     warning(`${count(missing.length, "cloudlet")} missing, so events near them may rank too low`, missing,
       (m) => `${cloudletName(m.id)} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, latest)})`),
+    warning(`${count(lost.length, "cloudlet")} fell silent since this ranking`, lost, (s) => cloudletName(s.id)),
     warning(`${count(idle.length, "site")} linked, but without reports`, idle, (s) => `${cloudletName(s.id)} (${duration(board.now - Date.parse(s.since))})`),
     warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)]), String),
     warning("Many senders count as one at", board.limited, (l) => `${cloudletName(l.id)} (${count(l.reports, "report")})`),
@@ -169,11 +173,11 @@ function warnings(board, { latest, districts }, district, changes) {
 
 /**
  * @param {Board} board
- * @param {ScenesPage} page
+ * @param {Facts} facts
  * @param {string} district
  * @returns {Section}
  */
-function scenes(board, { scenes: gravest, counts, partial }, district) {
+function scenes(board, { scenes: { scenes: gravest, counts, partial }, districts }, district) {
   const withDistrict = !district && board.districts.length > 1;
   return {
     title: counts.scenes === 0 && !partial ? "Scenes" : `The gravest of ${count(counts.scenes, "scene")}, of which ${counts.unowned.toLocaleString()} ${counts.unowned === 1 ? "has" : "have"} no team${counts.news > 0 ? `, and ${counts.news.toLocaleString()} ${counts.news === 1 ? "has" : "have"} news` : ""}${partial ? "; the hub may lack some" : ""}`,
@@ -183,7 +187,7 @@ function scenes(board, { scenes: gravest, counts, partial }, district) {
       ...(withDistrict ? [isolated(districtName(s.district ?? ""))] : []), duration(board.now - Date.parse(s.received)),
       s.owner ? isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && !s.said?.text && "has news"]).join(", ")) : make("strong", "", "Nobody"),
     ]),
-    total: counts.scenes, least: 8, more: scenesAddress({ district }), ifNone: "No call is open in any scene.",
+    total: counts.scenes, least: 8, more: scenesAddress({ district }), ifNone: districts.some(isSilent) ? "No call is known, but none can come from a silent district." : "No call is open in any scene.",
   };
 }
 

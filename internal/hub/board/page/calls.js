@@ -264,7 +264,7 @@ function actions(board, c, earlier, scene) {
    * @param {{sender: boolean, seen_all?: number}} [more]
    */
   const askToClose = (label, subject, more) =>
-    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, subject, ({ note }) => set("closed", { note, ...more }));
+    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { ...subject, id: c.id }, ({ note }) => set("closed", { note, ...more }));
   const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
   // A decision says that its author has seen the whole history, so the question shows what the row does not.
   const askToCloseOne = async () => {
@@ -283,13 +283,13 @@ function actions(board, c, earlier, scene) {
     askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
   };
   const note = () =>
-    ask(board, { label: "Add a note", effect: "Colleagues and the call's crew can read it. The call stays as it is.", fields: ["note"] }, { title: c.id }, async ({ note }) => {
+    ask(board, { label: "Add a note", effect: "Colleagues and the call's crew can read it. The call stays as it is.", fields: ["note"] }, { id: c.id, title: c.id }, async ({ note }) => {
       const { outcome } = await post({ note, ...sightOf(c) });
       toast(`The note on ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });
   const answer = () =>
     ask(board, { label: "Answer", effect: "Only this caller can read it, on their receipt, once it has reached their cloudlet. It cannot be taken back. Write in the caller's language.", fields: ["answer"] },
-      { title: c.id }, async ({ answer }) => {
+      { id: c.id, title: c.id }, async ({ answer }) => {
       const { outcome } = await post({ answer, ...sightOf(c), ...(c.state === "open" && { state: "acknowledged" }) });
       toast(`The answer to ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });

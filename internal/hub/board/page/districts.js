@@ -7,7 +7,7 @@ import { lastKnownSection } from "./lastknown.js";
 import { fetchLate, lateSection } from "./late.js";
 import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
-import { possiblePleas } from "./tally.js";
+import { lostSinceRanking, possiblePleas } from "./tally.js";
 import { clock, count, districtName, duration, firstFew } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -62,6 +62,7 @@ export async function districtsView(board, argument) {
 }
 
 /**
+ * The hub names the cloudlets that the last ranking lacks. This adds those that have been lost since.
  * @param {Board} board
  * @returns {Promise<District[]>}
  */
@@ -69,7 +70,10 @@ export async function fetchDistricts(board, district = "") {
   const query = `district=${encodeURIComponent(district)}`;
   /** @type {[{districts: District[]}, ScenesPage | undefined]} */
   const [{ districts }, page] = await Promise.all([board.hub.get(`/v1/districts?${query}`), district ? undefined : board.hub.get("/v1/scenes?districts&limit=1")]);
-  return districts.map((d) => ({ ...d, name: districtName(d.id, d.name), scenes: page?.districts?.[d.id] }));
+  const lost = lostSinceRanking(board, district);
+  /** @param {District} d */
+  const missingIn = (d) => [...new Set([...d.missing, ...lost.filter((c) => c.district === d.id).map((c) => c.id)])];
+  return districts.map((d) => ({ ...d, name: districtName(d.id, d.name), missing: missingIn(d), scenes: page?.districts?.[d.id] }));
 }
 
 /**
@@ -103,7 +107,7 @@ export function callsOf(d, where = "") {
 export const addressOf = (id) => "#/district/" + encodeURIComponent(id);
 
 /** @param {District} d */
-export const isSilent = (d) => d.missing.length === d.cloudlets;
+export const isSilent = (d) => d.missing.length >= d.cloudlets;
 
 /** @param {District} d */
 function hearing(d) {

@@ -7,14 +7,13 @@ import { changeLines } from "./panels.js";
 import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
 import { hidePhoto, ruleButton } from "./rule.js";
-import { fetchRulings, rulingLines } from "./rulings.js";
+import { closings, fetchRulings, rulingLines } from "./rulings.js";
 import { clock, cloudletName, count, deed, disputes, duration, kindsOf, navigation, position, rankOf, whereabouts, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 /** @type {(keyof typeof import("./rule.js").forms)[]} */
 const actions = ["resolve", "mark-false", "merge", "split", "keep-apart", "rename", "add-alias"];
-const closings = ["resolve", "mark-false"];
 // Everyone who used a cloudlet's form past their address's limit shares this name, so it is no one sender.
 const crowd = "form-crowd";
 const chartedEpochs = 48;
@@ -47,7 +46,7 @@ export async function eventView(board, id) {
     focus: event.location ? /** @type {Description & {id: string}} */ (event) : undefined,
     nodes: present([
       heading(board, event, known, incident),
-      ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
+      ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled, rulings), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
       incidentCard(board, id, incident),

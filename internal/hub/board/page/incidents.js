@@ -180,29 +180,40 @@ function actions(board, i) {
    * @returns {Promise<Incident>}
    */
   const post = (change) => board.hub.post("/v1/incidents/" + i.id, { by: author(board), seen: i.version, ...change }).finally(() => board.show());
-  const charge = { status: i.status, owner: i.owner, ticket: i.ticket };
-  /** @param {object} change */
-  const record = async (change, read = i) => {
-    const { status, version: seen } = await post(change);
+  /**
+   * @param {object} change
+   * @param {Incident} read as its author was shown it
+   */
+  const record = async (change, read) => {
+    const { status, version: seen } = await post({ ...change, seen: read.version });
     const before = Object.fromEntries(Object.entries({ status: read.status, owner: read.owner, ticket: read.ticket }).filter(([name]) => name in change));
     toast(`Incident ${i.id} is ${status}. `, Object.keys(before).length > 0 && button("Undo", () => decide(board, "Undo", () => post({ ...before, seen, restores: "owner" in before || "ticket" in before }).then(() => toast(`Incident ${i.id} is as it was.`)))));
   };
-  const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: charge },
+  /** @param {Incident} read */
+  const subjectOf = (read) => ({ id: i.id, title: i.text ?? i.title, details: beforeClosing(board, read) });
+  /** @param {Incident} read */
+  const askToUpdate = (read) => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] },
+    { ...subjectOf(read), values: { status: read.status, owner: read.owner, ticket: read.ticket } },
     async ({ status, owner = "", ticket = "", note }) => {
-      const isTakenUp = status === "open" && i.status === "open" && !!owner && owner !== i.owner;
+      const isTakenUp = status === "open" && read.status === "open" && !!owner && owner !== read.owner;
       // A status that is sent is the commander's own, and outlasts the ruling that had set it.
-      const change = { ...(status !== i.status && { status }), ...(isTakenUp && { status: "assigned" }), ...(owner !== i.owner && { owner }), ...(ticket !== i.ticket && { ticket }), ...(note && { note }) };
+      const change = { ...(status !== read.status && { status }), ...(isTakenUp && { status: "assigned" }), ...(owner !== read.owner && { owner }), ...(ticket !== read.ticket && { ticket }), ...(note && { note }) };
       if (Object.keys(change).length === 0) return toast(`Nothing was changed for ${i.id}.`);
-      return record(change);
+      return record(change, read);
     });
-  /** @param {Incident} read with its history */
+  /** @param {Incident} read */
   const askToClose = (read) => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] },
-    { title: i.text ?? i.title, details: beforeClosing(board, read) }, ({ note }) => record({ status: "closed", note, seen: read.version }, read));
-  const close = () => (i.history ? askToClose(i) : board.hub.get("/v1/incidents/" + i.id).then(askToClose, (error) => toast(messageOf(error))));
+    subjectOf(read), ({ note }) => record({ status: "closed", note }, read));
+  /**
+   * Any question that can close it shows its notes, which a list lacks.
+   * @param {string} label
+   * @param {(read: Incident) => void} question
+   */
+  const withHistory = (label, question) => button(label, () => (i.history ? question(i) : board.hub.get("/v1/incidents/" + i.id).then(question, (error) => toast(messageOf(error)))));
   /**
    * @param {string} label
    * @param {object} change
    */
   const mark = (label, change) => button(label, () => decide(board, label, () => post(change).then(() => toast(`That is recorded for ${i.id}, and changes no score.`))));
-  return [button("Update", update), mark(i.pinned ? "Unpin" : "Pin", { pinned: !i.pinned }), mark(i.verified ? "Not verified" : "Mark verified", { verified: !i.verified }), i.status !== "closed" && button("Close incident", close)];
+  return [withHistory("Update", askToUpdate), mark(i.pinned ? "Unpin" : "Pin", { pinned: !i.pinned }), mark(i.verified ? "Not verified" : "Mark verified", { verified: !i.verified }), i.status !== "closed" && withHistory("Close incident", askToClose)];
 }

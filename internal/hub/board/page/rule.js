@@ -2,13 +2,14 @@
 
 import { author, sendRuling, setAuthor, tokenIsShared } from "./decisions.js";
 import { button, byId, isolated, make, openDialog, toast } from "./dom.js";
+import { beforeClosing, fetchIncident } from "./incidents.js";
 import { offerOthers } from "./others.js";
 import { pickPosition } from "./pick.js";
 import { clock, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{label: string, effect: string, fields?: string[]}} Form */
-/** @typedef {{title?: string, event?: string, warning?: string, details?: HTMLElement, values?: Record<string, string>}} Subject values are those that fields begin with */
+/** @typedef {{id?: string, title?: string, event?: string, warning?: string, details?: HTMLElement, values?: Record<string, string>}} Subject id tells it from others of its title, and values are those that fields begin with */
 /** @typedef {(answers: Record<string, string>, cancelled?: AbortSignal) => Promise<void>} Act */
 
 /** @satisfies {Record<string, Form>} */
@@ -38,7 +39,8 @@ const statuses = ["open", "assigned", "on-scene", "closed"];
 const secondClickMs = 1000;
 let undoingUntil = 0;
 const stepsAside = "for the map";
-/** @type {Map<string, {name: string, text: string, was: string}[]>} what was typed into each question that a conflict has closed, by its heading, and what each field began with */
+const draftMs = 10 * 60_000;
+/** @type {Map<string, {at: number, typed: {name: string, text: string, was: string}[]}>} what was typed into each question that a conflict has closed, by its label and its subject's ID, and what each field began with */
 const drafts = new Map();
 
 /**
@@ -52,7 +54,7 @@ export function ruleButton(board, start, subject) {
   const form = forms[start.action];
   return button(form.label, () => {
     const seen = Math.max(start.seen ?? board.rulingsSeen, Math.min(board.lastOwnRuling, board.rulingsSeen));
-    ask(board, { ...form, fields: [...(form.fields ?? []), "note?"] }, { ...subject, event: start.events?.[0] }, ({ other, alias, lat, lon, ...rest }, cancelled) =>
+    ask(board, { ...form, fields: [...(form.fields ?? []), "note?"] }, { ...subject, id: String([start.events, start.reporter]), event: start.events?.[0] }, ({ other, alias, lat, lon, ...rest }, cancelled) =>
       rule(board, {
         ...start, ...rest, seen,
         ...(other && { events: [...(start.events ?? []), other] }),
@@ -69,6 +71,20 @@ export function ruleButton(board, start, subject) {
  */
 export function undoButton(board, { seq, action }) {
   return takeBack(board, action === "undo" ? "Restore" : "Undo", (_, cancelled) => rule(board, { action: "undo", undoes: seq, seen: board.rulingsSeen }, cancelled));
+}
+
+/**
+ * Returns the button that undoes an undo, and so has a resolve or a mark-false close its incident again.
+ * @param {Board} board
+ * @param {Ruling} undo
+ * @param {string} event
+ */
+export function closeAgainButton(board, { seq }, event) {
+  const label = "Restore";
+  /** @param {Incident} [incident] */
+  const askToClose = (incident) => ask(board, { label, effect: "The event leaves the ranking again, and its incident is closed." }, { title: incident?.title ?? event, details: beforeClosing(board, incident) },
+    (_, cancelled) => rule(board, { action: "undo", undoes: seq, seen: board.rulingsSeen, seen_incident: incident?.version ?? 0 }, cancelled));
+  return button(label, () => fetchIncident(board, event).then(askToClose, (error) => toast(messageOf(error))));
 }
 
 /**
@@ -135,15 +151,16 @@ export function decide(board, label, act) {
  * @param {Subject} subject
  * @param {Act} act gets the fields that were filled in
  */
-export function ask(board, { label, effect, fields = [] }, { title, event, warning, details, values = {} }, act) {
+export function ask(board, { label, effect, fields = [] }, { id, title, event, warning, details, values = {} }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
-  const heading = String([label, title, event]);
+  const key = String([label, id]);
   // A draft serves only the next try, and never takes the place of what a colleague has put in a field since.
-  const draft = drafts.get(heading) ?? [];
+  const last = drafts.get(key);
+  const draft = last && performance.now() - last.at < draftMs ? last.typed : [];
   const overtaken = draft.filter(({ name, was }) => was !== (values[name] ?? ""));
   const kept = draft.filter((typed) => !overtaken.includes(typed));
-  drafts.delete(heading);
+  drafts.delete(key);
   const shown = { by: author(board), ...values, ...Object.fromEntries(kept.map(({ name, text }) => [name, text])) };
   const form = make("form", "",
     Object.assign(make("h2", "", label, !!title && ": ", !!title && isolated(title)), { id: "question-title" }),
@@ -178,9 +195,9 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     // After a conflict the commander must see the other ruling first, so the question closes too.
     if (error && error.status !== 409) return (problem.textContent = messageOf(error));
     if (error) {
-      const typed = [...form.querySelectorAll("input")].filter(({ name }) => answers[name] && answers[name] !== values[name])
+      const typed = [...form.querySelectorAll("input")].filter(({ name }) => id && answers[name] && answers[name] !== values[name])
         .map(({ name }) => ({ name, text: answers[name], was: values[name] ?? "" }));
-      drafts.set(heading, typed);
+      drafts.set(key, { at: performance.now(), typed });
       toast(messageOf(error), ...typed.flatMap(({ text }, i) => [i === 0 ? ". Kept for your next try: " : ", ", make("q", "", isolated(text))]));
     }
     dialog.close();

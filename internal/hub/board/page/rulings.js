@@ -1,10 +1,12 @@
 // The log of rulings.
 
 import { card, eventLink, isolated, joined, keyed, list, make } from "./dom.js";
-import { ruleButton, undoButton } from "./rule.js";
+import { closeAgainButton, ruleButton, undoButton } from "./rule.js";
 import { clock, cloudletName, deed } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
+
+export const closings = ["resolve", "mark-false"];
 
 /**
  * @param {Board} board
@@ -33,15 +35,33 @@ export async function fetchRulings(board) {
 /**
  * @param {Board} board
  * @param {Ruling[]} rulings oldest first
+ * @param {Ruling[]} [all] that they may undo
  */
-export function rulingLines(board, rulings) {
+export function rulingLines(board, rulings, all = rulings) {
+  const bySeq = new Map(all.map((r) => [r.seq, r]));
+  /** @param {Ruling} r */
+  const takeBack = (r) => {
+    const event = reopenedBy(r, bySeq);
+    return event ? closeAgainButton(board, r, event) : undoButton(board, r);
+  };
   return rulings.toReversed().map((r) =>
     keyed(`ruling ${r.seq}`, make("li", r.undone || r.lapsed ? "ended" : "",
       make("span", "when", clock(Date.parse(r.at), board.now)),
       make("span", "grow", make("strong", "", `${r.seq}. `), isolated(r.by), " ", ...sentence(r), make("span", "hint", ` · ${state(board, r)}`)),
-      !r.undone && !r.lapsed && undoButton(board, r),
+      !r.undone && !r.lapsed && takeBack(r),
     )),
   );
+}
+
+/**
+ * Gives the event whose closing a ruling takes back, if it does.
+ * @param {Ruling} ruling
+ * @param {Map<number, Ruling>} bySeq
+ */
+function reopenedBy(ruling, bySeq) {
+  let [first, isUndone] = [ruling, false];
+  for (let earlier; (earlier = bySeq.get(first.undoes ?? 0)); ) [first, isUndone] = [earlier, !isUndone];
+  return isUndone && closings.includes(first.action) ? first.events?.[0] : undefined;
 }
 
 /** @param {Ruling} ruling */

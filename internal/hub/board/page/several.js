@@ -46,7 +46,7 @@ function askAbout(board, calls, state, scene) {
   const { details, chosen, recount } = chooser(calls, { closes, unplaced: scene?.unplaced, hasMore: (c) => leftOut(c) > 0 });
   const form = closes ? { label: "Close the calls", fields: ["note?"] } : { label: "Acknowledge", fields: scene ? ["note?"] : ["owner?", "note?"] };
   // An owner is checked against the teams at each call's scene, but for those that the question has shown.
-  ask(board, { ...form, effect: onlyTicked }, { title: scene?.title, details }, (answers) =>
+  ask(board, { ...form, effect: onlyTicked }, { id: scene?.id ?? location.hash, title: scene?.title, details }, (answers) =>
     send(board, chosen(), { state, ...answers, ...(answers.owner && { despite: calls.map((c) => c.owner) }) }, [` ${state}. `], scene?.id));
   recount();
 }
@@ -74,7 +74,7 @@ export async function assignScene(board, id, from) {
   const { details, chosen, recount } = chooser(calls, { unplaced: scene?.unplaced });
   const effect = "The owner stays with the scene, even if its callers write again. A crew's token of that name sees it. Leave it empty for nobody.";
   const [ticket, crews] = [calls.find((c) => c.ticket)?.ticket ?? "", scene?.crews ?? []];
-  ask(board, { label: "Assign", effect, fields: ["owner?", "ticket?", "note?"] }, { title: scene?.title ?? id, warning, details, values: { owner, ticket } }, (answers) => {
+  ask(board, { label: "Assign", effect, fields: ["owner?", "ticket?", "note?"] }, { id, title: scene?.title ?? id, warning, details, values: { owner, ticket } }, (answers) => {
     const decision = { ...answers, owner: answers.owner ?? "", ticket: (answers.ticket ?? "") === ticket ? undefined : (answers.ticket ?? ""), despite: [...teams, ...nearby.map((n) => n.owner)] };
     const isUnknown = !!answers.owner && crews.length > 0 && !crews.some((name) => sameTeam(name, answers.owner ?? ""));
     const deed = [" given to ", isolated(answers.owner ?? "nobody"), isUnknown ? ". No crew's token has that name, so tell them by radio. " : ". "];

@@ -1,6 +1,7 @@
 // The technicians' page: the hub's disk and clock, and each cloudlet's link.
 
 import { card, joined, link, list, make, present, table } from "./dom.js";
+import { cloudletsAway } from "./tally.js";
 import { arrears, bytes, clock, count, duration, reason } from "./words.js";
 
 // The same limits as in the example alerts.
@@ -20,10 +21,11 @@ export async function statusView(board, skipped) {
   /** @type {HubStatus} */
   const { cloudlets } = leader ? await board.hub.get("/v1/status", { hub: leader }).catch(() => here) : here;
   const idle = new Map(board.status?.idle?.map((s) => [s.id, `no report for ${duration(board.now - Date.parse(s.since))}`]));
-  const named = new Set([...here.troubles.map((t) => t.node), ...idle.keys()]);
+  const away = new Set(cloudletsAway(board));
+  const named = new Set([...here.troubles.map((t) => t.node), ...idle.keys(), ...away]);
   const troubled = cloudlets.filter((c) => inTrouble(c) || named.has(c.id));
   const from = Number(skipped) || 0;
-  const rows = [...new Set([...troubled, ...cloudlets])].slice(from, from + pageSize).map((c) => row(c, here.backlog, idle.get(c.id)));
+  const rows = [...new Set([...troubled, ...cloudlets])].slice(from, from + pageSize).map((c) => row(c, here.backlog, away.has(c.id), idle.get(c.id)));
   const pages = present([
     from > 0 && link(`#/status/${Math.max(from - pageSize, 0)}`, "‹ Earlier ones"),
     cloudlets.length > pageSize && `${from + 1} to ${from + rows.length}, those needing attention first`,
@@ -74,16 +76,17 @@ function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_wa
 /**
  * @param {CloudletStatus} c
  * @param {Backlog} owed
+ * @param {boolean} isAway whether no call can arrive from it, even if its link has not ended
  * @param {string} [idle] says for how long it has had no report, if that is suspect
  */
-function row({ id, name, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed, idle) {
+function row({ id, name, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed, isAway, idle) {
   const start = [make("strong", "", name ? `${name} (${id})` : id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : "") + (idle ? `, ${idle}` : ""), backlog > 0 || !!link?.limited || !!idle)];
   const reports = owed.cloudlets.find((c) => c.id === id)?.reports ?? 0;
   const behind = present([backlog > 0 && count(backlog, "epoch"), reports > 0 && count(reports, "report")]).join(", ") || "none";
-  if (!link) return [...start, "unknown", behind, "", "", "", bytes(budget), "", ""];
+  if (!link) return [...start, judged(isAway ? "not heard" : "unknown", isAway), behind, "", "", "", bytes(budget), "", ""];
   const used = Math.max(link.received_epoch, link.sent_epoch);
   return [
-    ...start, judged(link.up ? `up, heard ${duration(link.silent_ms)} ago` : "down", !link.up), behind,
+    ...start, judged(!link.up ? "down" : isAway ? `silent for ${duration(link.silent_ms)}` : `up, heard ${duration(link.silent_ms)} ago`, !link.up || isAway), behind,
     bytes(link.queued ?? 0), bytes(link.received_epoch), bytes(link.sent_epoch), bytes(budget),
     Object.assign(make("meter", ""), { max: budget, high: 0.9 * budget, optimum: 0, value: used, title: `${Math.round((100 * used) / budget)}%` }),
     bytes(link.received_day) + (link.daily_bytes ? ` of ${bytes(link.daily_bytes)}` : ""),

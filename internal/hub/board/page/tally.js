@@ -20,6 +20,19 @@ export function cloudletsAway({ latest, unlinked, silences, provisional }) {
 }
 
 /**
+ * Gives the cloudlets that the live ranking counts, but that are away by now.
+ * @param {Board} board
+ * @param {string} [district] only those of one, or else of the reader's
+ */
+export function lostSinceRanking(board, district) {
+  const [away, own] = [new Set(cloudletsAway(board)), district ? [district] : board.status?.holder.districts];
+  if (away.size === 0) return [];
+  const homes = new Map(board.geography.cloudlets.map((c) => [c.name, c.district]));
+  const lost = (board.latest?.producers ?? []).filter(({ id }) => away.has(id)).map(({ id }) => ({ id, district: homes.get(id) }));
+  return lost.filter((c) => !own?.length || own.includes(c.district ?? ""));
+}
+
+/**
  * Gives the reader's districts in which every cloudlet is away. A cluster without districts has the one district "".
  * @param {Board} board
  */
@@ -29,7 +42,9 @@ export function silentDistricts(board) {
   const { cloudlets } = board.geography;
   if (cloudlets.length === 0) return board.latest?.producers.some((p) => !away.has(p.id)) ? [] : [""];
   const silent = new Set(cloudlets.map((c) => c.district ?? ""));
-  for (const c of cloudlets) if (!away.has(c.name)) silent.delete(c.district ?? "");
+  // The map also has those that have left the fleet.
+  const fleet = board.latest && new Set([...board.latest.producers, ...board.latest.missing].map(({ id }) => id));
+  for (const c of cloudlets) if (!away.has(c.name) && (!fleet || fleet.has(c.name))) silent.delete(c.district ?? "");
   return [...silent].filter((id) => !own?.length || own.includes(id));
 }
 
