@@ -120,19 +120,26 @@ func (j *judge) checkBelated() {
 				brought = e.before != nil && !e.before.ranks(event.ID) || !ranked[event.ID]
 				ranked[event.ID] = true
 			}
-			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e.followsOn(), e) && !j.lostUnreadDistricts(lost, e) {
+			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, j.followsOn(e, lost), e) && !j.lostUnreadDistricts(lost, e) {
 				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
 			}
 		}
 	}
 }
 
-// followsOn returns the epoch against which a past ranking's events are news: its own, or for a missed epoch the one before.
-func (e entry) followsOn() int64 {
-	if e.Revision == 1 {
-		return e.Epoch - 1
+// followsOn returns the epoch against which a past ranking's events are news: its own, or for a missed epoch
+// the nearest before it that had a ranking by then, if their windows overlap.
+func (j *judge) followsOn(e entry, lost []Reading[Ranking]) int64 {
+	if e.Revision > 1 {
+		return e.Epoch
 	}
-	return e.Epoch
+	for epoch := e.Epoch - 1; epoch > e.Epoch-int64(j.Settings.Window); epoch-- {
+		had := func(r *Ranking) bool { return r.Epoch == epoch && r.PublishedAt.Before(e.PublishedAt) }
+		if slices.ContainsFunc(lost, func(r Reading[Ranking]) bool { return had(&r.Value) }) || slices.ContainsFunc(j.ledger, func(kept entry) bool { return had(kept.Ranking) }) {
+			return epoch
+		}
+	}
+	return e.Epoch - 1
 }
 
 // shownIn reports whether a lost ranking of an epoch, or of a later one, showed the event before e, and not as a late one.
@@ -149,7 +156,7 @@ func (j *judge) lostUnreadDistricts(lost []Reading[Ranking], e entry) bool {
 		hasThem := func(other Reading[Ranking]) bool {
 			return other.Value.Edition == r.Value.Edition && len(other.Value.Districts) > 0
 		}
-		return r.Value.PublishedAt.Before(e.PublishedAt) && r.Value.Epoch >= e.followsOn() && !slices.ContainsFunc(lost, hasThem)
+		return r.Value.PublishedAt.Before(e.PublishedAt) && r.Value.Epoch >= j.followsOn(e, lost) && !slices.ContainsFunc(lost, hasThem)
 	})
 }
 

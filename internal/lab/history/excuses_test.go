@@ -132,3 +132,27 @@ func TestOnlyACloudletThatIsBackMayCountInAPastEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedEpochFollowsOnTheNearestRankingInItsWindow(t *testing.T) {
+	j := &judge{Record: &Record{Settings: Settings{Window: 4}}}
+	ranking := func(epoch int64, published float64) *Ranking {
+		return &Ranking{Edition: Edition{epoch, 1}, PublishedAt: at(published)}
+	}
+	missed := entry{Ranking: ranking(10, 50)}
+	for name, c := range map[string]struct {
+		lost int64
+		kept []entry
+		want int64
+	}{
+		"the epoch before":              {9, nil, 9},
+		"across another missed epoch":   {8, nil, 8},
+		"which was published later":     {8, []entry{{Ranking: ranking(9, 51)}}, 8},
+		"but not across a kept ranking": {8, []entry{{Ranking: ranking(9, 49)}}, 9},
+		"nor beyond the window":         {6, nil, 9},
+	} {
+		j.ledger = c.kept
+		if got := j.followsOn(missed, []Reading[Ranking]{{Value: *ranking(c.lost, 20)}}); got != c.want {
+			t.Errorf("%s: it follows on epoch %d", name, got)
+		}
+	}
+}
