@@ -17,7 +17,8 @@
 //   - A caller's message at another cloudlet: 30 s, or 90 s if it only reports other people's trouble. On a budget of 12,000
 //     bytes, up to 100 s more.
 //
-// Calls about someone who may be dying go first (grave.go), with any address or contact that their senders add. Ticks go next.
+// Calls about someone who may be dying go first (grave.go), with what their senders wrote just before, and any address or
+// contact that they add. Ticks go next.
 // The hub commits them in the same order. One message in eight is the oldest that waits, and a quarter of each commit is the
 // hub's backlog, so no call waits for ever.
 //

@@ -25,7 +25,7 @@ func leadTime(saved *store.Saved) time.Time {
 	return saved.Received
 }
 
-// wordsBefore returns the earlier reports that must travel with a message. The message does not wait for one that cannot be read.
+// wordsBefore returns the earlier reports that must travel with a message, in the turn of its gravity. The message does not wait for one that cannot be read.
 func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 	seqs, err := a.seqsBefore(r, got, w)
 	for _, seq := range seqs {
@@ -40,7 +40,7 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 			said, readErr = a.leadingWord(r, earlier)
 		}
 		if err = errors.Join(err, readErr); said != nil {
-			words = append(words, &item{word: *said, seq: seq, due: time.Now()})
+			words = append(words, &item{word: *said, seq: seq, turn: int(got.gravity()), due: time.Now()})
 		}
 	}
 	if err != nil {
@@ -102,8 +102,17 @@ func (s *session) queueEarlier(seq uint64, it *item, words []*item) {
 	isQueued := func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }
 	oldest := max(len(words)-mostEarlier, 0)
 	s.queue.trail(seq, slices.DeleteFunc(words[:oldest:oldest], isQueued))
+	newest := words[oldest:]
+	isGrave := len(newest) > 0 && newest[0].turn < firstTurn && (it == nil || it.turn < firstTurn)
+	for _, word := range newest {
+		if isGrave && s.queued.has(word.seq) {
+			s.queue.promote(s.queue.waitingWith(word.seq), word.turn, word.due)
+		}
+	}
 	if it != nil {
-		s.queue.precede(it, slices.DeleteFunc(words[oldest:], isQueued))
+		s.queue.precede(it, slices.DeleteFunc(newest, isQueued))
+	} else if isGrave { // The lookout may have sent it alone.
+		s.queue.overtakeFor(seq, slices.DeleteFunc(newest, isQueued))
 	}
 	if seq > s.told {
 		s.queue.await(seq)

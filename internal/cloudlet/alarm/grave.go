@@ -54,9 +54,29 @@ func (q *queue) promote(it *item, turn int, now time.Time) {
 		return
 	}
 	q.promote(it.follows, turn, now)
+	if it.fold != nil {
+		q.release(it) // It must gather nothing more once it has gone.
+	}
 	q.remove(it)
 	it.turn, it.due = turn, now
 	q.turns[turn] = append(q.turns[turn], it)
+}
+
+// takeAlong has what a sender wrote before a grave message go in that one's turn, since it may say where they are. A long run stays behind.
+func (q *queue) takeAlong(earlier *item, turn int, now time.Time) {
+	if earlier != nil && turn < firstTurn && earlier.turn < longRunTurn {
+		q.promote(earlier, turn, now)
+	}
+}
+
+// waitingWith returns the item of a seq, or nil unless that waits among the ordinary calls and words.
+func (q *queue) waitingWith(seq uint64) *item {
+	for _, line := range q.turns[firstTurn:longRunTurn] {
+		if i := slices.IndexFunc(line, func(it *item) bool { return it.seq == seq }); i >= 0 {
+			return line[i]
+		}
+	}
+	return nil
 }
 
 func (q *queue) remove(it *item) {

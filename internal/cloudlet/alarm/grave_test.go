@@ -104,6 +104,7 @@ type meteredLink struct {
 	frames  uint64
 	charges []meteredFrame
 	arrived map[string]time.Time
+	texts   map[string][]string
 	notes   chan []byte
 }
 
@@ -138,7 +139,9 @@ func (l *meteredLink) Send(frame []byte) (end int64, _ error) {
 	l.charges, l.frames = append(l.charges, meteredFrame{len(frame), at}), l.frames+1
 	if f := must(l.codec.Decode(frame)); f.Batch != nil {
 		for _, c := range f.Batch.Calls {
-			l.arrived[c.Reporter] = at
+			if l.arrived[c.Reporter] = at; !at.After(time.Now()) {
+				l.texts[c.Reporter] = append(l.texts[c.Reporter], c.Text)
+			}
 		}
 	}
 	l.notes <- (&call.News{Confirmed: l.frames}).Encode()
@@ -159,9 +162,16 @@ func (l *meteredLink) arrival(reporter string) time.Time {
 	return l.arrived[reporter]
 }
 
+// textsOf returns those that found room at once.
+func (l *meteredLink) textsOf(reporter string) []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.texts[reporter])
+}
+
 // stream runs the alarm over a link until the test ends.
 func (b *bench) stream(limit int) *meteredLink {
-	l := &meteredLink{limit: limit, window: budget.Window(b.Rules().Settings.Epoch()), arrived: map[string]time.Time{}, notes: make(chan []byte, 1<<12)}
+	l := &meteredLink{limit: limit, window: budget.Window(b.Rules().Settings.Epoch()), arrived: map[string]time.Time{}, texts: map[string][]string{}, notes: make(chan []byte, 1<<12)}
 	b.alarm.Room = l.room
 	var streaming sync.WaitGroup
 	streaming.Go(func() { _ = b.alarm.Stream(b.Context(), b.cursor.Encode(), l) }) // It ends with the test.

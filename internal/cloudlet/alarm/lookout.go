@@ -117,7 +117,7 @@ func (a *Alarm) sendAhead(s *session, saved store.Saved) {
 	if floods := c.Sender() != "" && s.queue.count(topic{reporter: c.Reporter, ahead: true}, c.Received) >= usualRun; floods {
 		return
 	}
-	it := &item{word: *w, seq: c.Seq, turn: int(c.Gravity()), due: time.Now()}
+	it := &item{word: *w, seq: c.Seq, turn: int(c.Gravity()), author: call.SenderKey(c.Reporter), due: time.Now()}
 	s.ahead[c.Seq], s.queue.turns[it.turn] = it, append(s.queue.turns[it.turn], it)
 	s.expect(atOnce, it.due)
 	signal(s.found)
@@ -134,6 +134,7 @@ func (s *session) takeOver(seq uint64) (sent bool) {
 	}
 	if delete(s.ahead, seq); it.gone {
 		s.queued.add(seq)
+		s.queue.takeAlong(s.queue.last[it.author], it.turn, time.Now())
 	} else {
 		s.queue.remove(it)
 	}

@@ -216,8 +216,9 @@ func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 		q.release(earlier)
 	}
 	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds && !q.inOrder
+	q.takeAlong(earlier, it.turn, now)
 	if earlier != nil && !mayOvertake {
-		if it.turn < firstTurn && earlier.turn < longRunTurn || earlier.unread && !earlier.flood {
+		if earlier.unread && !earlier.flood {
 			q.promote(earlier, it.turn, now)
 		}
 		it.turn = max(it.turn, earlier.turn)
@@ -255,6 +256,15 @@ func (q *queue) precede(it *item, words []*item) {
 func (q *queue) trail(seq uint64, words []*item) {
 	for i, word := range words {
 		word.trails, word.turn = seq, min(chatTurn+i/usualRun, lastTurn)
+		q.turns[word.turn] = append(q.turns[word.turn], word)
+		q.trailing[seq]++
+	}
+}
+
+// overtakeFor puts some words in line in their own turns, for a grave call at a seq that has gone. The cursor stays before that until they have too.
+func (q *queue) overtakeFor(seq uint64, words []*item) {
+	for _, word := range words {
+		word.trails = seq
 		q.turns[word.turn] = append(q.turns[word.turn], word)
 		q.trailing[seq]++
 	}
