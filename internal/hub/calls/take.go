@@ -87,6 +87,9 @@ type taker struct {
 	grave  []graveCaller
 }
 
+// A frame of backlogBytes is part of a backlog, whose rest waits for its confirmation.
+const backlogBytes = 1000
+
 func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	t.taking.Lock()
 	defer t.taking.Unlock()
@@ -105,10 +108,13 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	if t.Locate != nil {
 		t.Locate(t.cloudlet, f.Batch.Calls)
 	}
-	number := t.frames
+	number, note := t.frames, stream.Note
+	if len(data) >= backlogBytes {
+		note = stream.NoteUrgently
+	}
 	t.offer(f.Batch, func() {
 		if f.Confirm {
-			stream.Note((&call.News{Confirmed: number}).Encode())
+			note((&call.News{Confirmed: number}).Encode())
 		}
 	})
 	return nil

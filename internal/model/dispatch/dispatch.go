@@ -53,7 +53,7 @@ const (
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings, Canvass, Hidden}, t)
+	return !slices.Contains([]Topic{Calls, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings, Canvass, Hidden}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.
@@ -192,19 +192,19 @@ func (a *Asker) pose(topic Topic, question []byte, q asked) (number uint64) {
 	number = a.last
 	a.open[number] = q
 	a.mu.Unlock()
-	a.send(number, topic, question)
+	a.send(number, topic, question, topic.urgent())
 	return number
 }
 
 // send ends the question if the link has ended.
-func (a *Asker) send(number uint64, topic Topic, body []byte) {
+func (a *Asker) send(number uint64, topic Topic, body []byte, isUrgent bool) {
 	var w wire.Writer
 	w.Uint(number)
 	w.Byte(byte(topic))
 	w.Bytes(body)
 	err := context.Cause(a.ended)
 	if err == nil {
-		err = a.lane.SendDispatch(w, topic.urgent())
+		err = a.lane.SendDispatch(w, isUrgent)
 	}
 	if err != nil {
 		a.settle(number, nil, err)

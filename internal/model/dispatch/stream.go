@@ -97,4 +97,7 @@ func (a *Asker) Subscribe(question []byte, each func(s Subscription, answer []by
 }
 
 // Note adds to the question. It never blocks.
-func (s Subscription) Note(note []byte) { s.asker.send(s.number, Note, note) }
+func (s Subscription) Note(note []byte) { s.asker.send(s.number, Note, note, false) }
+
+// NoteUrgently is Note for one that the stream may be waiting for. It takes a few packets more, so that a lost one costs no timeout.
+func (s Subscription) NoteUrgently(note []byte) { s.asker.send(s.number, Note, note, true) }
