@@ -73,5 +73,7 @@ Each ran once. A machine that is starved three times as badly can still fail tho
 
 The wrong ranking was real: [a rule that spans uncarried reports](bugs/bug-span-drops-uncarried-reports.md). The failure of `TestFromADrillToAStorm` was real too: [a race for the trace](bugs/bug-restore-overwrites-the-trace.md).
 
-The same torture then ran 15 times, three at once on eight cores that other work shared. Twelve kept every promise. The three that ran at a load of over 200 all broke `counted` and `recovers`, and nothing else.
+The same torture then ran 18 times, three at once on eight cores that other work shared. Fourteen kept every promise. Three that ran together at a load of over 200 all broke `counted` and `recovers`, and nothing else.
 In the one whose logs were read, the leader took 1 to 4 s for each step of a 1 s epoch, for 100 s. Its backlog grew meanwhile, and was shrinking fast when the torture's two minutes of patience ended. So no hub was stuck, but a machine that is starved so badly still fails this test.
+
+The fourth failure had two flags. `called` was [a real loss](bugs/bug-grave-call-leaves-its-words.md). `counted` was the judge's fault: after a restore it wanted an event announced as late in a missed epoch, though the last ranking before that epoch had shown it. The judge took the epoch just before for the neighbour, even if that had no ranking yet. It now takes the nearest one that had, within the window, as the product does.

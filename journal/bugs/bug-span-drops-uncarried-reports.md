@@ -3,7 +3,7 @@
 This is a wrong ranking, the first on record in a released build.
 
 - **Found by** `TestEveryKindOfFault`, in one run of eleven: `exact` and `asked`. The record was not kept. The only clue was that two reports of one phone were "among ten" that a carrier counted.
-- **How it was traced:** The torture carries eight travellers' reports, and nobody else's. So a run of ten has two that nobody carried. Fifteen more tortures did not show it, and the simulator cannot: its travellers all send at one instant, so nothing comes between them. Reading `carriedBy` gave the cause, and a scripted story then showed it on 21001be6 in three runs of four, with five or six wrong revisions each.
+- **How it was traced:** The torture carries eight travellers' reports, and nobody else's. So a run of ten has two that nobody carried. Eighteen more tortures did not show it, and the simulator cannot: its travellers all send at one instant, so nothing comes between them. Reading `carriedBy` gave the cause, and a scripted story then showed it on 21001be6 in three runs of four, with five or six wrong revisions each.
 - **Cause:** To keep the rules short, one entry spans all of an absent cloudlet's carried runs, and the reports between them. That is right only while no ranking lists that cloudlet. Nothing enforced it. `Returning` held a cloudlet back only while the *next* epoch had the entry, for at most 30 s, and only for some reasons of absence. Once the copies had faded, a cloudlet that came back was revised into the past epochs at once, by their old rules. `crest verify` follows the same rules, and so passed it.
 - **Who meets it:** An export with gaps, as any bundle has that leaves out faded reports, and a cloudlet that returns.
 
