@@ -6,10 +6,8 @@
 
 **Cause.** The CoT feed sought closings among the last 2,000 changes. A mute changes what a viewer is shown, but no row. The export did not read the count of texts that were still at cloudlets.
 
-**Fix.** The feed goes back through the decisions themselves, by their time. For a redacted reader, each mute or its undoing begins a new era of versions, so `since` gives 410. The export prints what it lacks, and notes it in `operation.json`. The placeholder for withheld words is no longer redacted itself.
+**Fix.** The feed goes back through the decisions themselves, by their time. For a redacted reader, each mute or its undoing begins a new era of versions, so `since` gives 410. The export prints what it lacks, and notes it in `operation.json`. It also lacked the rankings of districts that had been renamed or removed, which `/v1/epochs` now names. The placeholder for withheld words is no longer redacted itself.
 
-**Tests.** `api.TestAClosedCallLeavesATAKMapThoughThousandsComeBeforeTheNextPoll`, `api.TestAMuteReachesAViewersCopyOfTheCalls`, `outage.TestAnExportSaysWhichPossiblePleasItLacks`.
+**Tests.** `api.TestAClosedCallLeavesATAKMapThoughThousandsComeBeforeTheNextPoll`, `api.TestAMuteReachesAViewersCopyOfTheCalls`, `api.TestAnExportHasTheRankingsOfAFormerDistrict`, `outage.TestAnExportSaysWhichPossiblePleasItLacks`.
 
 **Cost.** A viewer's program reads the whole list after each mute. A CoT poll has a line for every call closed in the last ten minutes, however many.
-
-**Left.** An export has the rankings only of an operation's last districts. That is from reading, and was not tried.

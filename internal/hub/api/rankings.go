@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/model/district"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
 )
@@ -120,13 +121,28 @@ func (s *server) findRanking(name string, r *http.Request) (*ranking.Ranking, er
 	return s.rankingOf(epoch)
 }
 
-// getEpochs lists the published epochs.
-func (s *server) getEpochs(_ *http.Request) (any, error) {
-	epochs := []int64{}
-	for _, p := range s.Ledger.Epochs(0) {
-		epochs = append(epochs, p.Epoch)
+// getEpochs lists the published epochs, and the districts that only earlier ones have.
+func (s *server) getEpochs(r *http.Request) (any, error) {
+	var list struct {
+		Epochs          []int64  `json:"epochs"`
+		FormerDistricts []string `json:"former_districts,omitempty"`
 	}
-	return map[string][]int64{"epochs": epochs}, nil
+	list.Epochs = []int64{}
+	var last *district.Map
+	for _, p := range s.Ledger.Epochs(0) {
+		list.Epochs = append(list.Epochs, p.Epoch)
+		then := s.Ledger.RulesFor(p.Epoch).Districts
+		if then == last {
+			continue
+		}
+		last = then
+		for _, d := range then.All() {
+			if s.isNoDistrict(d.ID) && holderOf(r).Districts.Cover(d.ID) && !slices.Contains(list.FormerDistricts, d.ID) {
+				list.FormerDistricts = append(list.FormerDistricts, d.ID)
+			}
+		}
+	}
+	return list, nil
 }
 
 // photoIDs returns what the gallery holds now for each ranked event, but for hidden photos.

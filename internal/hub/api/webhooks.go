@@ -45,11 +45,11 @@ func (s *server) webhookTroubles() (troubles []health.Trouble) {
 			troubles = append(troubles, health.WebhookInClear.At(s.Hub, fmt.Sprintf(
 				"The webhook %q sends callers' details unencrypted. Add it again with an https address, and remove this one.", t.Name)))
 		}
-		switch q := s.Ledger.Sending(t.Hash); {
-		case q.IsGone:
+		switch failure, isGone := s.Ledger.PushFailure(t.Hash); {
+		case isGone:
 			troubles = append(troubles, health.WebhookFailing.At(s.Hub, fmt.Sprintf(
 				"The receiver of the webhook %q has answered 410 Gone, so it is sent nothing more. Remove the webhook, and add it again if it is still wanted.", t.Name)))
-		case q.Failure != "":
+		case failure != "":
 			troubles = append(troubles, health.WebhookFailing.At(s.Hub, fmt.Sprintf(
 				"The receiver of the webhook %q fails, so it may not know of grave scenes. `crest webhook list` says why.", t.Name)))
 		}

@@ -32,6 +32,14 @@ func (l *Ledger) Sending(hash string) push.Sending {
 	return l.mem.pushes[hash].Sending.Clone()
 }
 
+// PushFailure returns a queue's Failure and IsGone.
+func (l *Ledger) PushFailure(hash string) (failure string, isGone bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	q := l.mem.pushes[hash]
+	return q.Failure, q.IsGone
+}
+
 // ChangePushes commits a change to that queue. It does nothing once the token is revoked.
 func (l *Ledger) ChangePushes(hash string, c push.Change) error {
 	_, err := l.submit(command{Push: &pushFact{hash, c}})

@@ -108,17 +108,22 @@ func (e exporter) rankings(w io.Writer) error {
 	var all struct {
 		Epochs    []int64
 		Districts []struct{ ID string }
+		Former    []string `json:"former_districts"`
 	}
 	if err := errors.Join(e.decode("/epochs", &all), e.decode("/districts", &all)); err != nil {
 		return err
+	}
+	districts := all.Former
+	for _, d := range all.Districts {
+		districts = append(districts, d.ID)
 	}
 	for _, epoch := range all.Epochs {
 		if err := e.copying(fmt.Sprint("/rankings/", epoch))(w); err != nil {
 			return err
 		}
-		for _, d := range all.Districts {
-			// A district may have been added later.
-			if err := e.copying(fmt.Sprintf("/districts/%s/rankings/%d", url.PathEscape(d.ID), epoch))(w); err != nil && !errors.Is(err, ErrNotFound) {
+		for _, id := range districts {
+			// A district may have been added later, or removed.
+			if err := e.copying(fmt.Sprintf("/districts/%s/rankings/%d", url.PathEscape(id), epoch))(w); err != nil && !errors.Is(err, ErrNotFound) {
 				return err
 			}
 		}

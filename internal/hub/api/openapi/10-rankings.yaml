@@ -82,6 +82,6 @@
       responses:
         "200":
           description: The epochs.
-          content: {application/json: {schema: {type: object, required: [epochs], properties: {epochs: &integers {type: array, items: &integer {type: integer, format: int64}}}}}}
+          content: {application/json: {schema: {type: object, required: [epochs], properties: {epochs: &integers {type: array, items: &integer {type: integer, format: int64}}, former_districts: {type: array, items: {type: string}, description: The IDs of districts that only earlier epochs have.}}}}}
         "304": *unchanged
         default: *error
