@@ -13,7 +13,7 @@
 
 **Fix.** A call's key also stands for its last closing or change of owner, and for where a team would be sent. Only a push marks a key. Scenes are read only from an index that has the whole journal. The ledger notes when an event left. [webhooks-rebuilt.md](../webhooks-rebuilt.md) has the options.
 
-**Tests.** `api.TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack`, `api.TestAnIndexThatIsBehindGivesAWebhookNoScenes`, `push.TestAnEventsTimeOutOfTheRankingOutlastsALeader`, `push.TestWhatTheReleaseBeforeHasToldIsNotPushedAgain`.
+**Tests.** `api.TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack`, `api.TestAReopenedSceneIsPushedAsNobodys`, `api.TestAnIndexThatIsBehindGivesAWebhookNoScenes`, `push.TestAnEventsTimeOutOfTheRankingOutlastsALeader`, `push.TestWhatTheReleaseBeforeHasToldIsNotPushedAgain`.
 
 **Cost.** A scene is pushed again when it gains or corrects its address, and when only calls that no push has named are left in it. No scene is pushed while a hub derives its index again. An event that leaves the ranking or comes back costs a small commit.
 

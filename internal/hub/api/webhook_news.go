@@ -98,7 +98,11 @@ func (s *server) describeScene(one *scene.Scene, reader access.Holder, now time.
 		}
 		shown, err := s.showScene(found, reader, now, 0)
 		if shown != nil && err == nil {
-			data = pushData(shown)
+			shown.Owner, shown.Teams = "", nil // A program must not take a team that has left for one that is on its way.
+			data = pushData(struct {
+				*shownScene
+				FormerTeams []string `json:"former_teams,omitempty"`
+			}{shown, teamsOf(one, reader)})
 		}
 		return err
 	})

@@ -108,10 +108,10 @@ func TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack(t *testing.T) {
 			if again := d.look(); len(again) > 0 {
 				t.Fatalf("seed %d: a second look pushed %v", seed, again)
 			}
-			for _, one := range decode[scenePage](t, d.get("/v1/scenes")).Scenes {
-				wantsTeam, since := one.Owner == "", 0
-				for _, id := range one.Calls {
-					wantsTeam, since = wantsTeam || closed[id], max(since, leftAt[id])
+			for _, one := range decode[scenePage](t, d.get("/v1/scenes?households=99")).Scenes {
+				wantsTeam, since := true, 0
+				for _, row := range one.Households {
+					wantsTeam, since = wantsTeam && (row.Owner == "" || closed[row.ID]), max(since, leftAt[row.ID])
 				}
 				tellsOfIt := func(p told) bool {
 					return p.step >= since && p.Title == one.Title && slices.ContainsFunc(p.Calls, func(id string) bool { return slices.Contains(one.Calls, id) })
@@ -121,6 +121,17 @@ func TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAReopenedSceneIsPushedAsNobodys(t *testing.T) {
+	d := newDispatcher(newHub(t))
+	d.Call("p0", pleaAt(1, "ana", 10))
+	d.mustDecide(token, "S-p0-1", `"state": "acknowledged", "owner": "Boat 3"`)
+	d.mustDecide(token, "S-p0-1", `"state": "closed"`)
+	d.Call("p0", pleaAt(2, "ana", 10))
+	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "" || !strings.Contains(string(d.queue.Waiting[0].Data), `"former_teams":["Boat 3"]`) {
+		t.Errorf("it pushed %v", pushed)
 	}
 }
 

@@ -6,9 +6,12 @@ import (
 	"crest/internal/model/geo"
 )
 
-// WantsTeam reports whether nobody has it, or has had it since a call was reopened that no commander has seen.
+// WantsTeam reports whether nobody has it. A team that had a call before its closing has left, unless a commander has since seen that it is open again.
 func (s *Scene) WantsTeam() bool {
-	return len(s.Teams) == 0 || slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Return.Reopened && m.Unread })
+	return !slices.ContainsFunc(s.Members, func(m *Member) bool {
+		teamHasLeft := m.Return.Reopened && m.Open && m.Unread
+		return m.Owner != "" && !teamHasLeft
+	})
 }
 
 // Destination is where a team would be sent for a call. It stays the same while a position wavers.
