@@ -234,8 +234,16 @@ func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int 
 	case m.OnPlaceholder(f):
 		f = new(f.Unpinned())
 	case (f.Rounded() || f.Source == feature.Site) && m.centres[f.Place] && (f.Source != feature.Site || m.facilities.Nameless(f)):
-		f = new(f.Exact())
+		// The point may be the centre of another trouble's event.
+		if event := m.chooseAt(new(f.Exact()), site, named); event >= 0 || f.Source != feature.Site {
+			return event
+		}
 	}
+	return m.chooseAt(f, site, named)
+}
+
+// chooseAt is choose, once f's place is settled.
+func (m *Matcher) chooseAt(f *feature.Features, site *geo.Point, named []hit) int {
 	best := choice{-1, unsuitable}
 	for _, hit := range named {
 		m.weigh(&best, hit, f, site)
@@ -273,6 +281,9 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	}
 	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)
 	if h.first > 0 && (m.tellsOfAnother(h, f, there) || !there && m.isOwnTownsBuilding(h, f)) || m.inAnotherTown(e, f) || elsewhereInTown {
+		return
+	}
+	if place == pinElsewhere && m.facilities.PleadsAtPin(f, m.sceneM) {
 		return
 	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {

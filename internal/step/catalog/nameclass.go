@@ -102,6 +102,13 @@ func (f Facilities) Nameless(report *feature.Features) bool {
 	return !slices.ContainsFunc(report.Phrases, f.named)
 }
 
+// PleadsAtPin reports whether a report pleads for one person, has a good pin, and gives no landmark or address.
+// Strangers share its other names, such as a chain store's, so none of those takes it from its pin.
+func (f Facilities) PleadsAtPin(report *feature.Features, sceneM int64) bool {
+	return report.Danger && report.IsOfOnePerson() && Precise(report, sceneM) &&
+		!slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return p.Address || f.NameClass(p) == Landmark })
+}
+
 // Vague reports whether a report says of its place at most which town it is in.
 func (f Facilities) Vague(report *feature.Features, sceneM int64) bool {
 	const townScenes = 4

@@ -180,6 +180,8 @@ func (m *Matcher) roughlySuits(event int32, f *feature.Features) bool {
 // talkOfTown returns the event that nearly all reports of f's kind at its cloudlet
 // are about, unless f says that it is elsewhere, or else -1.
 func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
+	// An event at the cloudlet itself comes before any other, however heavy.
+	const atOwnSite = 1 << 20
 	best := choice{-1, unsuitable}
 	if site == nil || len(m.talkedOf[f.Kind]) == 0 || !m.facilities.Vague(f, m.sceneM) {
 		return -1
@@ -188,7 +190,11 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 		e := &m.events[event]
 		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
 		if !m.passesOver(event, f) && distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
-			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false, hit{}).odds)
+			odds := bit*e.LogScore + m.siteClue(e, f, site, false, hit{}).odds
+			if distanceTo(e, *site) == 0 {
+				odds += atOwnSite
+			}
+			best.consider(event, odds)
 		}
 	}
 	return int(best.event)

@@ -21,6 +21,9 @@
 // A pin is not used if it lies at 0, 0, or 300 km from every cloudlet, unless most of a cloudlet's pins show that its own site is
 // wrong. With news of a relative in an unlisted town, it is good to 20 km only.
 //
+// A listed name with no sort of place in it may be a person's (personal.go). It is no place after a title or a relative, or beside
+// "family". It outweighs a good pin, or places a plea for one person away from its sender, only where the text gives it as a place.
+//
 // A far pin stays (afar.go) if its sender pleads for themselves or says "here in Garza", or if the name may be a chain store's or
 // a long road's. A fire's pin stays unless three senders in the listed town report it too.
 //

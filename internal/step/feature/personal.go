@@ -129,14 +129,16 @@ func (r *reading) hasGroundsTrouble(c candidate) bool {
 	return r.after(next).as.sense.words&^(r.sorts.lives|r.sorts.needs) != 0
 }
 
+// IsOfOnePerson reports whether one other than its sender is in danger, trapped, hurt or missing.
+func (f *Features) IsOfOnePerson() bool { return f.People&others != 0 && f.People&several == 0 }
+
 // dropDoubtfulTowns keeps a plea from being placed, away from its sender, by what may be the name of the one that it is for.
 // It leaves the town of a crowd or of the sender: "Garza families are trapped", "we are trapped, come to Garza".
 func (r *reading) dropDoubtfulTowns(f *Features, where Where, isRelayed bool) {
-	isForOne := f.People&others != 0 && f.People&several == 0
 	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool {
 		c := r.fullName(h)
 		before := r.before(c.from).own.text
-		mayBeVictim := isForOne || slices.Contains(companyWords, before) || before == "to" && f.People == sender && !r.anyOwn(0, r.inBox)
+		mayBeVictim := f.IsOfOnePerson() || slices.Contains(companyWords, before) || before == "to" && f.People == sender && !r.anyOwn(0, r.inBox)
 		isSendersTown := where.Site != nil && !isRelayed && where.Site.Distance(r.gazetteer.At(h.place)) <= int64(coarser*r.gazetteer.extent(h.place))
 		return mayBeVictim && !isSendersTown && !r.isGivenAsPlace(h)
 	})

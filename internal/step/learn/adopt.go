@@ -328,6 +328,9 @@ func (s *sample) placingOf(home, w *wording) odds {
 	outweighed := len(home.pins) >= 8*len(w.pins) || points < solidPins && (len(piles(thin(home.pins))) >= 2*points || len(home.pins) == 0 && home.mass > 2*w.mass)
 	// A name that is pinned all over has no one home.
 	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
+	if slices.ContainsFunc(w.pins, s.pleadsAtPin) {
+		return never
+	}
 	// A town or a street has room for both.
 	if s.onlyInTown(w.group) || s.inArea(home, w) && (!s.akin(home.kind, w.kind) || !s.oneInArea(w.top, w.kind)) {
 		return never

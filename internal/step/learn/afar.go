@@ -23,7 +23,7 @@ func (s *sample) unpinAfar() {
 			continue
 		}
 		for _, it := range s.farFromTown(n, crowd) {
-			if showsTown(it) && !it.Meant {
+			if showsTown(it) && !it.Meant && !s.pleadsAtPin(it) {
 				it.takeAsHearsay()
 			}
 		}

@@ -232,7 +232,16 @@ func (s *sample) takeEdges() {
 
 // isPartOf reports whether g is only a part of the group of an area.
 func (s *sample) isPartOf(whole, g *group) bool {
-	return g.kind == whole.kind && g.area == nil && whole.area.covers(g.pins) && !s.standsOn(whole.area, g)
+	return g.kind == whole.kind && g.area == nil && whole.area.covers(g.pins) && (s.shareGround(whole, g) || !s.standsOn(whole.area, g))
+}
+
+// shareGround reports whether two groups cover about the same ground. Those who name its town are no event apart from those who do not.
+func (s *sample) shareGround(a, b *group) bool {
+	if !s.coversGround(a) || !s.coversGround(b) {
+		return false
+	}
+	x, y := a.extent(), b.extent()
+	return 2*min(x.spreadM, y.spreadM) >= max(x.spreadM, y.spreadM) && x.centre.Distance(y.centre) <= x.spreadM+y.spreadM
 }
 
 // covers reports whether a fair share of pins lie on or beside a.

@@ -62,7 +62,7 @@ func (d *draft) fillBars(all *bars, s *sample, priors []*prior) {
 		}
 	}
 	for _, g := range s.groups {
-		_, mass := votes(filter(g.members(), stands))
+		_, mass := votes(filter(g.voters(), stands))
 		score := mass * int64(s.kinds.Of(g.kind).Weight)
 		switch id := shownAs[g]; {
 		case closed[g]:

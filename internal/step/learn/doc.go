@@ -14,6 +14,7 @@
 //     grouped by name (unpinned.go), and small groups join the events that they tell of (adopt.go).
 //
 // Linking then gives the reports that no pin places to their events, across a whole region (link.go).
+// Three rules come last, and hold whatever the odds have said (troubles.go, households.go, sites.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
@@ -26,7 +27,14 @@
 //     event. Two named floods with thin ground between them are two events.
 //   - Related kinds at one place join. The injured at a burning school join the fire, but the sick at a blocked road get their
 //     own row. So do the injured at a building that lacks water.
-//   - Households stay apart if they give different addresses, or are each in danger.
+//   - Two unrelated troubles stay apart, however many reports mention both, if each has eight reports that tell only of it, and a
+//     sixth as many as the other. Two that both cover ground need only three each. At one scene, that leaves out needs, and two
+//     kinds that are both related to a third.
+//   - Households stay apart if they give different addresses, or are each in danger. Pinned pleas in different places are not
+//     joined by a name that is no landmark's or address, such as a chain store's.
+//   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters
+//     of that kind's placed reports there. If there is none, they make an event at the cloudlet, good to 2 km. They do not if they are
+//     under a quarter of that kind's reports there, or fewer than those of other towns' events.
 //
 // A pin whose error is over twice `scene_m` is coarse.
 //
@@ -56,7 +64,8 @@
 //   - One word of the landmark, as in "old Pelican", unless another landmark has the word, or the pin lies elsewhere.
 //   - The event's town, unless the report gives its own house or building, and the event is no flood.
 //   - A coarse pin around the event, unless another event is nearly as likely, or the report names another place.
-//   - Its kind alone, unless over a quarter of that kind's placed reports at the cloudlet are of other events.
+//   - Its kind alone, unless over a quarter of that kind's placed reports at the cloudlet are of other events. An event at
+//     the cloudlet itself comes first.
 //
 // A point that many unrelated reports share, such as a form's default, is no pin. A carried report without a position goes by its
 // names alone. An event that only a district ranks takes reports from other towns only if they give its town, or a whole name
@@ -87,7 +96,8 @@
 //   - When all its senders correct the kind, the event keeps its ID and rulings, unless it is closed or its reports are only
 //     sampled.
 //   - When another trouble matches a waning event, it gets its own ID. Until an event is as heavy as at its height, it takes no
-//     kind that it lacked then, unless that is its cause.
+//     kind that it lacked then, unless that is its cause. However heavy an unrelated trouble is, it gets no ID whose reports
+//     surely tell of another.
 //   - When witnesses pin its name somewhere else, that is another event. Once three senders have pinned an event, its ID stays on
 //     ground that connects with theirs.
 //   - When the lexicon or gazetteer changes, the event follows its reports. If two events merge, and loading the old file does
@@ -128,6 +138,8 @@
 //   - Evacuees who pin their homes close together can copy an event.
 //   - With `hub_line` and many busy cloudlets, the first rankings lack some districts' leaders, since each of those must get the
 //     whole catalog. The heaviest come first.
+//   - Reports with neither a place nor a name count under no guard. So their event waits for the next Learn, and `unresolved`
+//     says nothing of them.
 //   - With no pins at all, only about half of the events are shown exactly once.
 //   - A few reports in a hundred cannot be placed, which can decide near ties.
 //   - Two events of one kind become one if they lie within about 180 m, if they lie within 1 km and go only by the same building,

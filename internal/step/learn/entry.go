@@ -48,6 +48,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		e.Densest = s.densestOf(e.Shape, g.pins)
 	}
 	e.Reach = updateReach(&e, g, may)
+	e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, g.bySite()))
 	e.LogScore = updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
@@ -243,12 +244,13 @@ func (d *draft) addNearby(s *sample, next []*prior, taken [][]*item) {
 			}
 			e.Reach.NearKm = s.around(p.heir).nearKm(&e, p.Reach.NearKm, within[:rings])
 		}
+		e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, s.bareOf(p, &e)))
 		p.next = &e
 	})
 }
 
-// nearKm returns how far from e it is the talk of the cloudlets, given each ring's reports of its kind. If the
-// vague ones are many beside its own, they must be of something else.
+// nearKm returns how far from e it is the talk of the cloudlets, given each ring's reports of its kind. Where the
+// vague ones are many beside its own, each cloudlet's are judged by themselves.
 func (s *sample) nearKm(e *catalog.Event, old int64, within []talk) (km int64) {
 	own, vague, merit, best, holds, fewest := 0, 0, 0, 0, false, s.talkItems(s.kinds.Number(e.Kind))
 	for i, ring := range within {
@@ -257,7 +259,7 @@ func (s *sample) nearKm(e *catalog.Event, old int64, within []talk) (km int64) {
 			percent = stillTalkPercent
 		}
 		own, vague, merit = own+ring.own, vague+ring.vague, merit+100*ring.own-percent*ring.placed
-		if merit > best && own >= fewest && 2*vague <= own && (vague > 0 || old > 0) {
+		if merit > best && ring.own > 0 && own >= fewest && 2*vague <= own && (vague > 0 || old > 0) {
 			best, km = merit, 1<<i
 		}
 		holds = holds || 1<<i == old && merit > 0 && 2*own >= fewest && vague <= own

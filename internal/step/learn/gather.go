@@ -31,7 +31,8 @@ func findGroups(in Input, cluster method) *sample {
 	for _, region := range regions {
 		link(region)
 	}
-	s.eachNeighbourhood((*sample).finishGroups)
+	afar := toldFromAfar(s.items)
+	s.eachNeighbourhood(func(own *sample) { own.finishGroups(afar) })
 	for _, own := range s.neighbourhoods {
 		s.groups = append(s.groups, own.groups...)
 	}
@@ -71,13 +72,16 @@ func (s *sample) groupTheRest() {
 	s.keepTowns()
 }
 
-// finishGroups follows linking.
-func (s *sample) finishGroups() {
+// finishGroups follows linking. Its last rules hold whatever the odds have said.
+func (s *sample) finishGroups(afar map[kindAtSite]int) {
 	if s.forgetDeparted(); s.isNoisy {
 		s.admit(s.groupByDistrict())
 		s.takeFringes()
 		s.keepTowns()
 	}
+	s.partTroubles()
+	s.partHouseholds()
+	s.placeBare(afar)
 	s.scoreGroups()
 }
 
@@ -130,7 +134,7 @@ func (s *sample) scoreGroups() {
 }
 
 func (s *sample) score(g *group) {
-	_, mass := votes(g.members())
+	_, mass := votes(g.voters())
 	g.score = mass * int64(s.kinds.Of(g.kind).Weight)
 }
 

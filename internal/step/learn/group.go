@@ -17,6 +17,8 @@ type group struct {
 	// pins place the group, and others were drawn in by name or by a rough place.
 	pins, others []*item
 	mass         int64
+	// bare are the reports that it has only by their cloudlet and kind. They add to its score, and say nothing of it.
+	bare []*item
 	// sampled is true if a member stands for other reports too.
 	sampled bool
 	// kinds holds those that a fair share of its pins have.
@@ -74,7 +76,14 @@ func (g *group) take(other *group) {
 	for _, it := range other.others {
 		g.addOther(it)
 	}
+	g.addBare(other.bare)
 	*other = group{}
+}
+
+func (g *group) addBare(items []*item) {
+	for _, it := range items {
+		it.group, it.drawn, g.bare = g, true, append(g.bare, it)
+	}
 }
 
 // dissolve leaves g's members in no group.
@@ -117,6 +126,7 @@ func (g *group) countKinds() {
 
 func (g *group) size() int        { return len(g.pins) + len(g.others) }
 func (g *group) members() []*item { return slices.Concat(g.pins, g.others) }
+func (g *group) voters() []*item  { return slices.Concat(g.pins, g.others, g.bare) }
 func groupMass(g *group) int64    { return g.mass }
 
 // named reports whether g's commonest local name is a proper name that many of its pins use.

@@ -32,7 +32,18 @@ func (d *draft) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Heig
 // isStranger reports whether g, which holds reports that match p, is of other ground or another trouble than p's ID stands for.
 func (s *sample) isStranger(p *prior, g *group) bool {
 	// New words may read the same reports otherwise.
-	return !p.Stale && (s.isOfOtherGround(&p.Event, g) || s.isOfOtherTrouble(&p.Event, g))
+	return !p.Stale && (s.isOfOtherGround(&p.Event, g) || s.isOfOtherTrouble(&p.Event, g) || s.wouldChangeTrouble(p, g))
+}
+
+// wouldChangeTrouble reports whether most of the reports that p was ranked with, and that stand, surely tell of its kind, and g is of an
+// unrelated one that they do not mention. However heavy g is, p's ID and owner are not for it. A need may still learn its cause.
+func (s *sample) wouldChangeTrouble(p *prior, g *group) bool {
+	kind := s.kinds.Number(p.Kind)
+	if kind == 0 || g.kind == 0 || s.akin(kind, g.kind) || s.outranks(g.kind, kind) || s.shownKind(g) == kind || slices.Contains(p.Main, s.kinds.Of(g.kind).Name) {
+		return false
+	}
+	members, standing := thin(g.members()), filter(p.counted, func(it *item) bool { return sampled(it) && !it.Corrected })
+	return 2*tellingOnly(standing, kind, g.kind) > len(standing) && tellingOnly(members, g.kind, kind) > 2*tellingOnly(members, kind, g.kind)
 }
 
 // isOfOtherGround reports whether g has witnesses off e's ground, or is of another town.

@@ -295,7 +295,7 @@ func TestAVagueReportCountsOnlyWhereOneEventIsTheTalk(t *testing.T) {
 	}{
 		"one fire":         {nil, vague, true},
 		"two fires":        {[]crowd{fire("b", 30, "fire at Heron Market", 1500)}, vague, false},
-		"too many":         {[]crowd{{n: 60, text: vague.text}}, vague, false},
+		"very many":        {[]crowd{{n: 60, text: vague.text}}, vague, true},
 		"another town":     {nil, crowd{n: 1, text: vague.text, site: at(40_000, 0)}, false},
 		"another kind":     {nil, crowd{n: 1, text: "gas leak"}, false},
 		"another landmark": {nil, crowd{n: 1, text: "fire at Finch School"}, false},

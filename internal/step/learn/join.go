@@ -17,7 +17,7 @@ const (
 
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
-	if s.inTwoTowns(large, small) || s.areNamesakes(large, small) {
+	if s.inTwoTowns(large, small) || s.areNamesakes(large, small) || s.areTwoTroubles(large, small) || s.isOtherThanSite(small, large) {
 		return true
 	}
 	if s.piecedTogether(large, small) {
@@ -44,6 +44,9 @@ const (
 
 // together returns the odds that two groups with pins, the first the heavier, are one event.
 func (s *sample) together(large, small *group) odds {
+	if s.areTwoTroubles(large, small) {
+		return never
+	}
 	if a, b := large.pins[0].group, small.pins[0].group; a != nil && b != nil && (a.area != nil || b.area != nil) {
 		if a == b {
 			return grave

@@ -187,7 +187,10 @@ func (k *linker) mayLeaveFor(home *bundle, few []*statement) bool {
 	isOfOwnHouse := func(st *statement) bool {
 		return len(st.labels) > 0 && st.labels[0].isHouse && !home.goesBy(st.labels[0])
 	}
-	return !slices.ContainsFunc(few, isOfOwnHouse) && (k.isNoisy || k.tellFromAfar(home, few))
+	pleadsElsewhere := func(st *statement) bool {
+		return k.pleadsAtPin(st.item) && st.Place.Distance(home.venues[0].at) > areaScenes*k.sceneM
+	}
+	return !slices.ContainsFunc(few, isOfOwnHouse) && !slices.ContainsFunc(few, pleadsElsewhere) && (k.isNoisy || k.tellFromAfar(home, few))
 }
 
 // groundConnects reports whether the scenes of two bundles lie beside each other.

@@ -87,9 +87,13 @@ func (s *sample) modelOf(g *group) *model {
 	return m
 }
 
-// kinOf returns the kinds that g has, and those that the lexicon relates to them.
+// kinOf returns the kinds that g has, and those that the lexicon relates to them. Other troubles on the ground of a flood or the like are not its own.
 func (s *sample) kinOf(g *group) feature.KindSet {
-	kin := g.kinds | 1<<g.kind | s.kinds.Related(g.kind)
+	kin := 1<<g.kind | s.kinds.Related(g.kind)
+	if g.kind != 0 && s.kinds.Of(g.kind).Spreads() && s.coversGround(g) {
+		return kin
+	}
+	kin |= g.kinds
 	for rest := g.kinds; rest != 0; rest &= rest - 1 {
 		kin |= s.kinds.Related(feature.Kind(bits.TrailingZeros64(uint64(rest))))
 	}

@@ -103,9 +103,11 @@ func (p *prior) findHeir(s *sample) {
 	class := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
 	stays := false
+	// An ID stays with the reports that place it, however many bare ones it has had.
+	isPlaced := count(class, func(it *item) bool { return it.group.atSite() == nil && !s.isBare(it) && it.liesIn(p.Shape) }) >= solidPins
 	for _, share := range partition(class, groupOf) {
 		g, mass := share[0].group, massOf(share)
-		if s.isStranger(p, g) {
+		if s.isStranger(p, g) || isPlaced && g.atSite() != nil {
 			continue
 		}
 		// A few strays of a new event next door do not carry the ID there.

@@ -174,7 +174,7 @@ func (g *group) giveUp(part *group) {
 		it.group = part
 	}
 	rest := *g
-	*g = group{kind: rest.kind, candidate: true, score: rest.score}
+	*g = group{kind: rest.kind, candidate: true, score: rest.score, bare: filter(rest.bare, func(it *item) bool { return it.group != part })}
 	for _, it := range filter(rest.pins, func(it *item) bool { return it.group != part }) {
 		g.addPin(it)
 	}

@@ -73,7 +73,7 @@ func (g *group) shed() {
 
 // refill makes items g's only members. Each that placed its former group places g.
 func (g *group) refill(items []*item, ground *area) {
-	*g = group{kind: mainKind(items), candidate: g.candidate, score: g.score}
+	*g = group{kind: mainKind(items), candidate: g.candidate, score: g.score, bare: g.bare}
 	for _, it := range items {
 		if it.pinned && !it.drawn {
 			g.addPin(it)

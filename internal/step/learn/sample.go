@@ -97,6 +97,8 @@ type item struct {
 	drawn bool
 	// isStray is true if it may well be of some larger event, although none is likely enough to take it.
 	isStray bool
+	// bySite is its crowd, if only its cloudlet and its kind put it in its group.
+	bySite *siteCrowd
 	// was is the catalog's event for it, if any.
 	was *prior
 	// lostBy is the event that had it by an alias that the rules have just dropped.

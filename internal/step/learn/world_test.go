@@ -21,6 +21,10 @@ var origin = geo.FromDegrees(29.31234, -89.92345)
 // at is the point so many metres east and north of origin.
 func at(east, north int64) *geo.Point { return new(origin.Move(east, north)) }
 
+// bare is the event of those who give no place. They may count only by their cloudlet, and for their own kind:
+// in a true event, or in a nameless one that is roughly at that cloudlet.
+const bare = "bare"
+
 // crowd is a number of people who send like reports.
 type crowd struct {
 	// event is what they tell of. With none, they must match no event. With
@@ -179,9 +183,16 @@ func (w *world) judge() (ids map[string]catalog.ID, faults []string) {
 		id    catalog.ID
 	}
 	both, ofTruth, ofID := map[pair]int{}, map[string]int{}, map[catalog.ID]int{}
-	for i, id := range w.labels() {
-		both[pair{w.truth[i], id}]++
-		ofTruth[w.truth[i]]++
+	labels := w.labels()
+	for i, id := range labels {
+		truth := w.truth[i]
+		if truth == bare && w.mayCountBare(labels, i) {
+			continue
+		} else if truth == bare {
+			truth = ""
+		}
+		both[pair{truth, id}]++
+		ofTruth[truth]++
 		ofID[id]++
 	}
 	ids = map[string]catalog.ID{}
@@ -200,6 +211,16 @@ func (w *world) judge() (ids map[string]catalog.ID, faults []string) {
 		}
 	}
 	return ids, faults
+}
+
+// mayCountBare reports whether the i-th report, which is bare, may have its label.
+func (w *world) mayCountBare(labels []catalog.ID, i int) bool {
+	e, report := w.catalog.Find(labels[i]), w.evidence[i]
+	if e == nil || e.Reach.NearKm == 0 || catalog.NewKinds(w.rules).Number(e.Kind) != report.Kind {
+		return false
+	}
+	isRough := len(e.Names) == 0 && e.ErrorM >= 1000 && *e.Home() == *report.Site
+	return isRough || w.truth[slices.Index(labels, e.ID)] != bare
 }
 
 // wantIDs checks that the true events are shown once, and some under given IDs.

@@ -1,0 +1,153 @@
+package learn
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// A bare report says what is wrong, and not where: "we have no power". One such shows nothing, but many of one kind at
+// one cloudlet show a trouble there. They are of the one event that fits, or else make an event at that cloudlet.
+
+const (
+	// manyBare is the fewest reporters that do so.
+	manyBare = 8
+	// Any event has up to about one bare report in usualBare. No more than that are no sign of another event.
+	usualBare = 4
+	// siteErrorM is how far from a cloudlet the trouble of those who write at it is likely to be.
+	siteErrorM = 2000
+	// oneSiteM is how near two cloudlets stand that matching cannot tell apart.
+	oneSiteM = 1000
+)
+
+type kindAtSite struct {
+	kind feature.Kind
+	site geo.Point
+}
+
+// siteCrowd is all the reports of one kind at one cloudlet, but for those of other towns' events.
+type siteCrowd struct {
+	kindAtSite
+	items []*item
+}
+
+// isBare reports whether it says no more of its place than its cloudlet does.
+func (s *sample) isBare(it *item) bool {
+	return it.Site != nil && (it.Source == feature.Nowhere || it.Place == *it.Site) && s.facilities.Nameless(&it.Features)
+}
+
+func isBySite(it *item) bool { return it.bySite != nil }
+
+// atSite returns the crowd that has made g, if only its cloudlet places it, or else nil.
+func (g *group) atSite() *siteCrowd {
+	if len(g.pins) > 0 || len(g.others) == 0 {
+		return nil
+	}
+	return g.others[0].bySite
+}
+
+// bySite returns the reports that g has only by their cloudlet and kind.
+func (g *group) bySite() []*item { return slices.Concat(filter(g.others, isBySite), g.bare) }
+
+// placeBare gives the bare reports that are many at one cloudlet to their group. Those who seek people each seek another.
+func (s *sample) placeBare(afar map[kindAtSite]int) {
+	sited := filter(s.items, func(it *item) bool { return it.Site != nil && it.Kind != 0 && !s.kinds.Of(it.Kind).Person() })
+	crowds := partition(sited, func(it *item) kindAtSite { return kindAtSite{it.Kind, *it.Site} })
+	sortDown(crowds, massOf)
+	var founded []*group
+	for _, items := range crowds {
+		bare := filter(items, func(it *item) bool { return s.isBare(it) && (it.loose() || it.pinned) })
+		if reporters, _ := votes(filter(bare, func(it *item) bool { return !it.Guessed })); reporters < manyBare || !slices.ContainsFunc(bare, (*item).loose) {
+			continue
+		}
+		crowd := &siteCrowd{kindAtSite{items[0].Kind, *items[0].Site}, items}
+		g, loose := s.talkOf(crowd, talkPercent, s.talkItems(crowd.kind)), filter(bare, (*item).loose)
+		isBeside := func(g *group) bool { return g.kind == crowd.kind && g.atSite().site.Distance(crowd.site) < oneSiteM }
+		switch i := slices.IndexFunc(founded, isBeside); {
+		case g != nil:
+			g.addBare(loose)
+		case usualBare*len(bare) < len(items), len(bare) < afar[crowd.kindAtSite]:
+			continue
+		case i >= 0:
+			founded[i].addBare(loose)
+		default:
+			g = &group{kind: crowd.kind, candidate: true}
+			for _, it := range loose {
+				g.addOther(it)
+			}
+			founded = append(founded, g)
+		}
+		for _, it := range loose {
+			it.bySite = crowd
+		}
+	}
+	s.groups = append(s.groups, founded...)
+}
+
+// toldFromAfar counts the reports at each cloudlet that are of events in other towns. Evacuees tell of those in bare words too.
+func toldFromAfar(items []*item) map[kindAtSite]int {
+	told := map[kindAtSite]int{}
+	for _, it := range items {
+		site := cmp.Or(it.asSent, it.Evidence).Site
+		if site != nil && !it.loose() && len(it.group.pins) > 0 && it.group.extent().centre.Distance(*site) > catalog.AfarM {
+			told[kindAtSite{it.Kind, *site}]++
+		}
+	}
+	return told
+}
+
+// talkOf returns the group that fits a crowd's bare reports, or nil. It is in the cloudlet's town, and has so many in a hundred of the
+// crowd's reports that say where they are. Unless it covers ground or is at the cloudlet itself, it has the fewest reports that are given.
+func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) *group {
+	placed := filter(crowd.items, func(it *item) bool {
+		return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
+	})
+	if s.kinds.Of(crowd.kind).Spreads() {
+		fewest = solidPins
+	}
+	for _, own := range partition(filter(placed, func(it *item) bool { return !it.loose() }), groupOf) {
+		g := own[0].group
+		if 100*len(own) < percent*len(placed) || g.kind != crowd.kind {
+			continue
+		}
+		if at := g.whereabouts(); at != nil && (*at == crowd.site || g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM) {
+			return g
+		}
+	}
+	return nil
+}
+
+// isOtherThanSite reports whether g is at a cloudlet, and other has too few of its kind's reports there to keep the bare ones.
+func (s *sample) isOtherThanSite(g, other *group) bool {
+	crowd := g.atSite()
+	if crowd == nil || other.size() == 0 {
+		return false
+	}
+	// Either may be only an event's share of a group.
+	home := other.members()[0].group
+	return home != g.others[0].group && home != s.talkOf(crowd, stillTalkPercent, solidPins)
+}
+
+// siteKm returns the least NearKm by which e takes some bare reports, or zero if there are none.
+func siteKm(e *catalog.Event, bare []*item) (km int64) {
+	if e.Home() == nil {
+		return 0
+	}
+	for _, it := range bare {
+		for km = max(km, 1); e.Home().Distance(*it.Site) >= 1000*km; {
+			km *= 2
+		}
+	}
+	return km
+}
+
+// bareOf returns the reports that p's next entry e is to take by their cloudlet alone. An event at a cloudlet keeps its last few.
+func (s *sample) bareOf(p *prior, e *catalog.Event) []*item {
+	if p.heir != nil {
+		return p.heir.bySite()
+	}
+	return filter(p.items, func(it *item) bool { return s.isBare(it) && e.Home() != nil && *it.Site == *e.Home() })
+}

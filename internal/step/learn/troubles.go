@@ -1,0 +1,71 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/step/feature"
+)
+
+// One who is flooded often has no power either, and says so. That makes the flood no part of the outage: each needs its own
+// help. So two heavy troubles of unrelated kinds are never one group, whatever the odds have said.
+
+// heavyPart is how many times fewer reports than the other a heavy trouble may have. Some of any event's are misread.
+const heavyPart = 6
+
+// coversGround is wide, but does not go by the usual event's spread: in a flooded town, that is wide too.
+func (s *sample) coversGround(g *group) bool {
+	return len(g.pins) > 0 && (g.area != nil || g.extent().spreadM > 2*s.sceneM)
+}
+
+// areUnrelated reports whether two known kinds cannot be one incident. At one scene, any hazard brings needs with it, and two
+// kinds may both be of a third: a collapse and a blocked road are a bridge that is down.
+func (s *sample) areUnrelated(a, b feature.Kind, isWide bool) bool {
+	mayShareAScene := s.isNeed(a) || s.isNeed(b) || s.kinds.Related(a)&s.kinds.Related(b) != 0
+	return a != 0 && b != 0 && !s.akin(a, b) && (isWide || !mayShareAScene)
+}
+
+// tellingOnly counts the items that surely tell of one kind, and not of another.
+func tellingOnly(items []*item, kind, other feature.Kind) int {
+	return count(items, func(it *item) bool { return it.Kind == kind && !it.Guessed && !it.Kinds.Has(other) })
+}
+
+// areBothHeavy reports whether so many reports of each of two troubles are too many to be the other's, misread.
+func areBothHeavy(a, b int) bool { return min(a, b) >= cutPins && heavyPart*min(a, b) >= max(a, b) }
+
+// areTwoTroubles reports whether two groups are of unrelated troubles that are both wide, or both heavy.
+func (s *sample) areTwoTroubles(a, b *group) bool {
+	if !s.areUnrelated(a.kind, b.kind, s.coversGround(a) || s.coversGround(b)) {
+		return false
+	}
+	x, y := tellingOnly(a.members(), a.kind, b.kind), tellingOnly(b.members(), b.kind, a.kind)
+	return areBothHeavy(x, y) || s.coversGround(a) && s.coversGround(b) && min(x, y) >= solidPins
+}
+
+// partTroubles takes out of each group the heavy troubles that are unrelated to its own.
+func (s *sample) partTroubles() {
+	for _, g := range slices.Clone(s.groups) {
+		if g.size() < 2*cutPins {
+			continue
+		}
+		members, kind, isWide := g.members(), g.kind, s.coversGround(g)
+		for _, same := range partition(members, kindOf) {
+			other := same[0].Kind
+			if s.areUnrelated(kind, other, isWide) && areBothHeavy(tellingOnly(members, kind, other), tellingOnly(same, other, kind)) {
+				s.groups = append(s.groups, g.cede(same))
+			}
+		}
+	}
+}
+
+// cede makes a group of some of g's members. Each that placed g places it, and it covers ground if g does.
+func (g *group) cede(items []*item) *group {
+	part, top := &group{candidate: true}, g.top
+	part.refill(items, g.area)
+	g.shed()
+	for _, h := range []*group{g, part} {
+		if h.top == nil {
+			h.top = top
+		}
+	}
+	return part
+}
