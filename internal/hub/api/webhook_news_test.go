@@ -174,3 +174,29 @@ func TestAFailingWebhookIsATrouble(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAWebhooksLook times one that finds nothing new among many grave scenes.
+func BenchmarkAWebhooksLook(b *testing.B) {
+	for _, scenes := range []int{6000, 60_000} {
+		b.Run(fmt.Sprint(scenes), func(b *testing.B) {
+			d, pleas := newDispatcher(newHub(b)), make([]call.Call, scenes)
+			for i := range pleas {
+				pleas[i] = pleaAt(uint64(i+1), fmt.Sprint("phone-", i), i)
+			}
+			for some := range slices.Chunk(pleas, 1000) {
+				d.Call("p0", some...)
+			}
+			if err := d.Calls.CatchUp(b.Context(), time.Hour); err != nil {
+				b.Fatal(err)
+			}
+			for _, item := range d.news(b.Context()).Items {
+				d.queue.Apply(push.Change{Told: item.Keys})
+			}
+			for b.Loop() {
+				if pushed := d.look(); len(pushed) > 0 || len(d.queue.Told) != scenes {
+					b.Fatalf("it knows of %d, and pushed %d", len(d.queue.Told), len(pushed))
+				}
+			}
+		})
+	}
+}
