@@ -132,7 +132,8 @@ func (b *Bundle) needs() (map[string]need, error) {
 func needOf(reader *feature.Extractor, line *carrier.Line) need {
 	f := reader.Extract(&line.Report, nil)
 	mayBeAPlea := line.Danger || f.Danger || f.Unread || reader.MayBeForeign(line.Text)
-	isAPlainTrouble := f.Kinds != 0 && !f.Guessed && f.Stance == feature.Happening && !line.IsCorrection()
+	mayHelpACall := f.PleaChance > 0 || line.Contact != "" || slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return p.Address })
+	isAPlainTrouble := f.Kinds != 0 && !f.Guessed && f.Stance == feature.Happening && !line.IsCorrection() && !mayHelpACall
 	switch {
 	case mayBeAPlea && line.Lapsed:
 		return lapsedPlea
