@@ -18,8 +18,9 @@ func retireCommand() *cobra.Command {
 		Use:   "retire CLOUDLET",
 		Short: "Take a cloudlet out of the fleet, so that rankings are complete without it",
 		Long: `From the given epoch on, rankings neither count the cloudlet's reports nor list it
-as missing, and its link is closed. Earlier rankings stand. Its reports stay on its
-disk: "crest export" and "crest import" move them to another cloudlet.`,
+as missing, and its link is closed once the calls that wait there have come, or after
+a week. Earlier rankings stand. Its reports stay on its disk:
+"crest export" and "crest import" move them to another cloudlet.`,
 		Example: `  crest retire p018 --note "shelter closed" --dir marisol`,
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {

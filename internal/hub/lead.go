@@ -81,7 +81,7 @@ func (h *hub) linkOptions() link.HubOptions {
 		options.Introduce = h.members.FetchIntroduction
 	}
 	options.Cloudlets, options.Revoked = edge.Admitted(h.ledger.Fleet(), h.ledger.Latest())
-	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now())
+	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now(), h.calls.HasMoreAt)
 	return options
 }
 
@@ -160,7 +160,9 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		group.Go(func() error { h.gallery.Lead(ctx); return nil })
 		group.Go(func() error { h.webhooks.Run(ctx); return nil })
 		group.Go(func() error { links.TellHidden(ctx, h.ledger); return nil })
+		group.Go(func() error { h.fetchFromRetired(ctx); return nil })
 		r := ranker.New(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
+		r.HasCallsAt = h.calls.HasMoreAt
 		if r.Canvasser = h.reports.Service.Canvasser(); h.members.Node != nil {
 			r.HubsAreFar = h.members.Node.IsFar
 		}

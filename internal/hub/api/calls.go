@@ -63,7 +63,7 @@ func (s *server) countCalls() (counts callCounts, waiting []waitingCalls) {
 	s.countUnfetched(&counts, nil)
 	counts.Partial = counts.Partial || s.LoadingCalls != nil && s.LoadingCalls()
 	for _, producer := range slices.Sorted(maps.Keys(queues)) {
-		if member, _ := s.Ledger.Member(producer); !s.hasLeft(member) {
+		if member, _ := s.Ledger.Member(producer); !s.hasLeft(member) || member.IsLatelyRetired(s.Now()) {
 			waiting, counts.Waiting = append(waiting, waitingCalls{producer, queues[producer]}), counts.Waiting+queues[producer]
 		}
 	}

@@ -75,7 +75,7 @@ func (s *server) unfetchedByDistrict() map[string]int {
 		if site := newest.Site(producer); site != nil {
 			district = newest.Districts.HomeOf(*site)
 		}
-		if !retired[producer] {
+		if member, _ := s.Ledger.Member(producer); !retired[producer] || member.IsLatelyRetired(s.Now()) {
 			sums.in[district] += n
 		}
 	}

@@ -151,9 +151,16 @@ type recalledRetirement struct {
 	at       time.Time
 }
 
+// heardFor is how long a retired cloudlet may link for the sake of its calls.
+const heardFor = 7 * 24 * time.Hour
+
+// IsLatelyRetired reports whether the hubs still take the calls that they know to wait at a retired cloudlet.
+func (m Member) IsLatelyRetired(now time.Time) bool {
+	return m.Retired != nil && !m.Revoked && now.Before(m.Retired.At.Add(heardFor))
+}
+
 // OwesCalls reports whether a restore has lately gone back to before a cloudlet's retirement, so that only it may have some calls.
 func (l *Ledger) OwesCalls(m Member, now time.Time) bool {
-	const heardFor = 7 * 24 * time.Hour
 	return !m.Revoked && slices.ContainsFunc(l.view().recalledRetirements, func(r recalledRetirement) bool {
 		return r.cloudlet == m.ID && r.changed == m.Changed && now.Before(r.at.Add(heardFor))
 	})

@@ -71,7 +71,7 @@ func (r *Ranker) followFleet() (changed bool) {
 		}
 		r.enrolled[e.ID] = e
 	}
-	for _, id := range edge.StillShutOut(r.ledger, shutOut, r.clock.Now()) {
+	for _, id := range edge.StillShutOut(r.ledger, shutOut, r.clock.Now(), r.HasCallsAt) {
 		if r.links.Listener.Revoke(id); r.conns[id] != nil {
 			r.hangUp(id)
 		}

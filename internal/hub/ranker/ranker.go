@@ -39,6 +39,9 @@ const (
 
 // Ranker does the I/O for a rounds.Coordinator.
 type Ranker struct {
+	// HasCallsAt says whether calls wait at a cloudlet, which then keeps its link for a while after its retirement.
+	HasCallsAt func(cloudlet string) bool
+
 	coordinator *rounds.Coordinator
 	ledger      *ledger.Ledger
 	votes       *votestore.Store
@@ -77,7 +80,7 @@ type Ranker struct {
 func New(hubLedger *ledger.Ledger, votes *votestore.Store, photos *gallery.Gallery, links *edge.Links, clock *fleetclock.Clock, failures *Failures) *Ranker {
 	return &Ranker{
 		ledger: hubLedger, votes: votes, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
-		enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1), failures: failures,
+		enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1), failures: failures, HasCallsAt: func(string) bool { return false },
 	}
 }
 
