@@ -14,7 +14,7 @@ func init() {
 		Long: `Build crest, in its source folder, with a time.Now that can be shifted for each
 process. With that binary, run applies clock_skew_s and torture injects clock faults.`,
 		Example: `  crest-bench build bin/crest-wrongclock
-  crest-bench build bin/next --ldflags "-X crest/internal/base/build.version=next -X crest/internal/base/build.dialect=3"`,
+  crest-bench build bin/next --ldflags "-X crest/internal/base/build.version=next -X crest/internal/base/build.dialect=5"`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return wallclock.Build(cmd.Context(), "crest/cmd/crest", args[0], linkerFlags)

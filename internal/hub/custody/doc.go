@@ -12,12 +12,14 @@
 //     arrived, and no ranking is complete meanwhile.
 //  6. Reports that have counted keep their age when they come back to a cloudlet that had lost them.
 //
+// While a first cloudlet is away, one rule may span its carried runs and the reports between them. No ranking by such a rule lists that cloudlet.
+//
 // decide.go makes the choices, and does no I/O. gather.go passes copies on.
 //
 // # What is carried
 //
 // When a hub loads a bundle, it sends the reports to a carrier. Callers' messages go first, however old. Plain reports of trouble
-// that have counted and faded are left out, unless their sender has said more. Calls get that cloudlet's IDs, and `carried_from`.
+// that have counted and faded are left out, unless their sender has said more, or has given an address or a contact. Calls get that cloudlet's IDs, and `carried_from`.
 //
 // The hub passes copies on an eighth of each link's budget, at about 70 bytes a report. Until they have arrived, rankings are
 // partial, and give their number as `in_transit`.

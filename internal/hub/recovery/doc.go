@@ -72,7 +72,8 @@
 // A restore is refused while another hub leads, and for a hub that the backup shows as removed. Restored hubs wait for every hub
 // that voted. If the others elect a leader without a restore, a restored hub sets its backup aside and catches up.
 //
-// Another cluster's backup is refused. A damaged lone hub's backup leaves out damaged past epochs, but never a call: other damage
+// Another cluster's backup is refused. Where a hub's file is damaged, a backup keeps the sound one that it had before. Otherwise a damaged lone hub's
+// backup leaves out damaged past epochs, but never a call: other damage
 // gives no backup. A lone hub stores a ranking of over 32 KB as its changes, so damage to one can take up to 12 epochs after it.
 // Several hubs mend each other's. A backup from e62e221 restores past rankings without photos.
 //
