@@ -70,6 +70,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	if health.operation, err = enterOperation(log, first.Settings); err != nil {
 		return err
 	}
+	health.firstHasEnded = recallOperation(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys), health.operation.ID)
 	amended.MoveTo = log.MoveTo
 	maintain := log.Mend
 	health.log, health.local = log, lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
@@ -117,6 +118,9 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	}
 	operations, _ := log.Operations()
 	health.outbox.Wants = homeward.Outlasting(operations, first.Settings)
+	if log.KeepsCalls() && !health.outbox.HasHeardOf(cfg.ID) { // The switch has left behind what its staff knew of them.
+		health.outbox.Watch([]string{cfg.ID})
+	}
 	site := &Site{Config: cfg, Log: log, Outbox: health.outbox, health: health, frame: frame}
 	desk := newDesk(site)
 

@@ -45,6 +45,8 @@ type health struct {
 	replies  *replies.Box
 	// operation is the one that this run works in.
 	operation operation.Operation
+	// firstHasEnded may be known even if that is the first.
+	firstHasEnded bool
 	// lastMarked is the last argument of marked that needed a change, and its result.
 	lastMarked atomic.Pointer[[2]*rules.Rules]
 	// takeHidden saves the list of hidden photos.

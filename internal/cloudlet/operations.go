@@ -7,11 +7,15 @@ import (
 	"os"
 	"path/filepath"
 
+	"crest/internal/base/durable"
+	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step/tally"
 )
 
 // errNextOperation ends a run whose log has gone on to a later operation. The next run derives everything afresh.
@@ -30,15 +34,29 @@ func enterOperation(log *store.Store, settings rules.Settings) (operation.Operat
 	if err := operation.RemoveAfterPurge(log.Dir(), LocalDir, list); err != nil {
 		return running, err
 	}
-	return running, operation.Enter(log.Dir(), running.ID, func(operation.ID) error {
+	return running, operation.Enter(log.Dir(), running.ID, func(was operation.ID) error {
 		slog.Info("the cloudlet follows a new operation", "name", running.Title(), "drill", running.Drill)
-		return errors.Join(outbox.KeepOnly(log.Dir(), homeward.Outlasting(list, settings)), removeAll(log.Dir(), ofOneOperation))
+		return errors.Join(outbox.KeepOnly(log.Dir(), homeward.Leaving(was, list, settings)), removeAll(log.Dir(), ofOneOperation))
 	})
+}
+
+// recallOperation keeps, beside the witness, whether the first operation has ended. A new disk has only the rules
+// that the cloudlet was enrolled with, and must not say "exercise" for a drill that is over.
+func recallOperation(witness, cluster string, running operation.ID) (firstHasEnded bool) {
+	path := witness + ".operation"
+	noted, _ := os.ReadFile(path) // One that cannot be read knows nothing.
+	if isNoted := cluster != "" && string(noted) == cluster; isNoted || running == 0 {
+		return isNoted
+	}
+	if err := durable.WriteFile(path, []byte(cluster)); err != nil {
+		slog.Warn("cannot note beside the witness that the first operation has ended", "error", err)
+	}
+	return true
 }
 
 // marked returns rules that say whether the operation is a drill. The hubs' rules may take a while to follow.
 func (h *health) marked(r *rules.Rules) *rules.Rules {
-	if h.operation.ID == 0 || r.Settings.Drill == h.operation.Drill {
+	if !h.firstHasEnded || r.Settings.Drill == h.operation.Drill {
 		return r
 	}
 	if last := h.lastMarked.Load(); last != nil && last[0] == r { // Readers keep what they derive from one pointer.
@@ -55,8 +73,7 @@ func (h *health) rulesForSenders() *rules.Rules { return h.marked(h.rules.Load()
 
 // followOperations answers a hub's order. If that begins an operation, the answer comes from the next run, on its own link.
 func (h *health) followOperations(ctx context.Context, order operation.Order) (operation.Reply, error) {
-	pleas := &pleaSorter{rules: h.rules.Load, hasCalled: h.hasCalled, inDoubt: true}
-	if err := h.log.Follow(ctx, order, pleas.isPlea); err != nil {
+	if err := h.log.Follow(ctx, order, h.readerAtSwitch()); err != nil {
 		return operation.Reply{}, err
 	}
 	if list, _ := h.log.Operations(); list.Running().ID != h.operation.ID {
@@ -68,6 +85,29 @@ func (h *health) followOperations(ctx context.Context, order operation.Order) (o
 		reply.Mirror = new(h.keeper.Progress())
 	}
 	return reply, nil
+}
+
+func (h *health) readerAtSwitch() store.Reader {
+	pleas := &pleaSorter{rules: h.rules.Load, inDoubt: true}
+	sortOf := func(r *report.Report) store.Sort {
+		switch danger, address := pleas.read(r); {
+		case danger && address:
+			return store.PlacedPlea
+		case danger:
+			return store.Plea
+		case r.IsCorrection() || h.hasCalled(r) || address && r.Contact != "":
+			return store.Word
+		case address:
+			if read := pleas.reader.Read(nil, r); read.Kind == 0 || read.Guessed {
+				return store.Place
+			}
+		}
+		return store.Plain
+	}
+	overlooked := func(through uint64) []uint64 {
+		return alarm.Overlooked(alarm.Options{Producer: h.id, Log: h.log, Rules: h.rules.Load, Scheme: func() *tally.Scheme { return nil }}, through)
+	}
+	return store.Reader{SaysExercise: h.rulesForSenders().Settings.Drill, Sort: sortOf, Overlooked: overlooked}
 }
 
 // stopAtNextOperation also serves a log that has learnt of one from its mirror. A post stops at a purge too,

@@ -25,7 +25,7 @@ func (h *hub) apiOptions(ctx context.Context) api.Options {
 	options := api.Options{
 		Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ledger: h.ledger, Gallery: h.gallery, Calls: h.calls, Tokens: tokens,
 		Cluster: func() api.Identity {
-			return api.Identity{ID: h.members.Cluster, Drill: h.cfg.Drill && h.ledger.Operation().ID == 0}
+			return api.Identity{ID: h.members.Cluster, Drill: h.ledger.Operation().Drill}
 		},
 		Hubs:  api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
 		Links: func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },

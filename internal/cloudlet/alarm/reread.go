@@ -24,6 +24,9 @@ func (a *Alarm) rereadFrom(through uint64) uint64 {
 	}))
 }
 
+// Overlooked is overlookedUpTo, for a log that is about to leave its operation.
+func Overlooked(o Options, through uint64) []uint64 { return New(o).overlookedUpTo(through) }
+
 // overlookedUpTo returns, of the last hours' reports up to a seq, the pleas, the possible pleas and the other words of each sender in whom an earlier release
 // saw no caller. It leaves out every other sender's calls: those may have travelled as a count, and would count twice.
 func (a *Alarm) overlookedUpTo(through uint64) []uint64 {

@@ -28,7 +28,11 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
 	defer beside.Wait()
-	s.readAgain(slices.DeleteFunc(append(a.visitors.earlySeqs(), a.overlookedUpTo(s.cursor.Earlier)...), func(seq uint64) bool { return seq > from })...)
+	again := append(a.visitors.earlySeqs(), a.overlookedUpTo(s.cursor.Earlier)...)
+	if a.held == nil {
+		again = append(again, a.Log.Owed(s.cursor.Marks[0].Seq)...)
+	}
+	s.readAgain(slices.DeleteFunc(again, func(seq uint64) bool { return seq > from })...)
 	for ctx.Err() == nil {
 		a.passed = from
 		var retry <-chan time.Time

@@ -19,7 +19,7 @@ func (s *Server) keepErasing(ctx context.Context) {
 			return err
 		}
 		list, _ := s.log.Operations()
-		return box.KeepOnly(func(it homeward.Item) bool { return it.Outlasts(list, math.MaxInt64) })
+		return box.KeepOnly(homeward.SieveFor(list, math.MaxInt64))
 	})
 }
 

@@ -1,13 +1,11 @@
 package outbox
 
 import (
-	"slices"
-
 	"crest/internal/model/homeward"
 )
 
 // KeepOnly is Box.KeepOnly for an outbox that is not open.
-func KeepOnly(dir string, wanted func(homeward.Item) bool) error {
+func KeepOnly(dir string, wanted homeward.Sieve) error {
 	b, err := Open(dir)
 	if err != nil {
 		return err
@@ -15,18 +13,21 @@ func KeepOnly(dir string, wanted func(homeward.Item) bool) error {
 	return b.KeepOnly(wanted)
 }
 
-// KeepOnly rewrites the files with just the items that are waiting and wanted.
-func (b *Box) KeepOnly(wanted func(homeward.Item) bool) error {
+// KeepOnly rewrites the files with just what is wanted of the items that are waiting.
+func (b *Box) KeepOnly(wanted homeward.Sieve) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.files.last == 0 && len(b.known) == 0 {
 		return nil
 	}
-	b.waiting = slices.DeleteFunc(b.waiting, func(it homeward.Item) bool { return !wanted(it) })
+	var waiting []homeward.Item
 	var records []record
 	for _, it := range b.waiting {
-		records = append(records, record{Put: &it})
+		if left, isWanted := wanted(it); isWanted {
+			waiting, records = append(waiting, left), append(records, record{Put: &left})
+		}
 	}
+	b.waiting = waiting
 	b.files.renumber(records)
 	return b.files.mend()
 }

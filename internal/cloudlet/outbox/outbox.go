@@ -30,7 +30,7 @@ type record struct {
 // Box is safe for concurrent use.
 type Box struct {
 	// Wants, if it is set before any Put, leaves out the items that a mirror or a bundle brings from an ended operation.
-	Wants func(homeward.Item) bool
+	Wants homeward.Sieve
 
 	mu      sync.Mutex
 	files   *files
@@ -155,7 +155,11 @@ func (b *Box) put(items []homeward.Item) error {
 	defer b.mu.Unlock()
 	var records []record
 	for _, it := range items {
-		if !b.known[it.Key()] && (b.Wants == nil || b.Wants(it)) {
+		isWanted := !b.known[it.Key()]
+		if isWanted && b.Wants != nil {
+			it, isWanted = b.Wants(it)
+		}
+		if isWanted {
 			records = append(records, record{Put: &it})
 		}
 	}
@@ -231,6 +235,14 @@ func (b *Box) Events() []homeward.Event {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Clip(b.events)
+}
+
+// HasHeardOf reports whether the hubs have told of any decision on a cloudlet's calls.
+func (b *Box) HasHeardOf(cloudlet string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, has := b.heard[cloudlet]
+	return has
 }
 
 // Watch has the hubs asked once what they have decided on the calls of some cloudlets.

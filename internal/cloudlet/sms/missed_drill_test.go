@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
@@ -15,7 +16,7 @@ func TestTwiliosLogBringsNoTextOfADrillBack(t *testing.T) {
 	err := errors.Join(log.SetClock(time.Now(), time.Now(), 0), d.takes(t, played))
 	list := operation.List{{Drill: true}, {ID: operation.ID(time.Now().Add(100 * time.Millisecond).UnixMilli())}}
 	follow := func() error {
-		return log.Follow(t.Context(), operation.Order{List: list}, func(*report.Report) bool { return true })
+		return log.Follow(t.Context(), operation.Order{List: list}, store.Reader{SaysExercise: true, Sort: func(*report.Report) store.Sort { return store.Plea }})
 	}
 	if err = errors.Join(err, follow(), d.saveMissed(t.Context(), played), d.saveMissed(t.Context(), missed)); err != nil || log.Head() != 2 {
 		t.Fatalf("after a text that was saved and one that got no reply, the log has %d: %v", log.Head(), err)

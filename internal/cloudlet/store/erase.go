@@ -65,7 +65,8 @@ func (s *state) hasPurged(entries []entry) bool {
 }
 
 func (s *state) progress() operation.Progress {
-	return operation.Progress{Running: s.Operations.Running().ID, Warning: s.scopeOf(s.Operations.Running().ID).Warning, Erased: s.Erased}
+	running := s.scopeOf(s.Operations.Running().ID)
+	return operation.Progress{Running: s.Operations.Running().ID, Warning: running.Warning, Recalled: running.Recalled, Erased: s.Erased}
 }
 
 // Progress says how far this disk has followed the operations.

@@ -18,7 +18,7 @@ func TestARealReportThatNobodyHasRankedOutlastsADrill(t *testing.T) {
 		_, _, err := s.Save(ctx, &report.Report{Text: "fire"}, nil)
 		must(t, err)
 		list = append(list, operation.Operation{ID: operation.ID(time.Now().Add(100 * time.Millisecond).UnixMilli()), Drill: drill})
-		must(t, s.Follow(ctx, operation.Order{List: list}, isPleaText))
+		must(t, s.Follow(ctx, operation.Order{List: list}, byFirstWord(true)))
 		if drill && s.IsOfAnEndedOperation(1) {
 			t.Fatal("the drill lacks the report that it was to rank")
 		}

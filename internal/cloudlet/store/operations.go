@@ -2,9 +2,8 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
-	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 // One log serves all operations, so receipts, the mirror and the checks for lost reports go on as they were.
 // Each operation has a share of it. Readers see only the running one's share, and every other report as they see a void.
 
-// mostKept bounds a share's Kept, which is written with every commit.
-const mostKept = 20_000
-
 // share is the part of a log that belongs to one operation, as far as the next one's Floor.
 type share struct {
 	Operation operation.ID `json:"operation"`
@@ -29,23 +25,35 @@ type share struct {
 	operation.Warning
 	// Kept are the earlier reports that it has too, for the sake of their calls.
 	Kept seqList `json:"kept,omitempty"`
+	// Counted are reports after the Floor that an earlier operation has counted, and so stay there.
+	Counted stretches `json:"counted,omitempty"`
+	// Overlooked and Recalled go to the hubs although their cursor has passed them, and stood at Sent.
+	// An earlier release has passed over the first. The others are closed calls whose senders have written since.
+	Overlooked seqList `json:"overlooked,omitempty"`
+	Recalled   seqList `json:"recalled,omitempty"`
+	Sent       uint64  `json:"sent,omitempty"`
 }
 
 func (s share) has(seq uint64) bool {
 	_, kept := slices.BinarySearch(s.Kept, seq)
-	return seq > s.Floor || kept
+	return kept || seq > s.Floor && !s.Counted.has(seq)
 }
 
 // next returns the first seq after one that the share may have.
 func (s share) next(after uint64) uint64 {
 	if i, _ := slices.BinarySearch(s.Kept, after+1); i < len(s.Kept) {
-		return s.Kept[i]
+		return min(s.Kept[i], max(after, s.Floor)+1)
 	}
 	return max(after, s.Floor) + 1
 }
 
 // seqList rises. It is stored as its steps.
 type seqList []uint64
+
+func (l seqList) through(last uint64) seqList {
+	end, _ := slices.BinarySearch(l, last+1)
+	return l[:end]
+}
 
 func (l seqList) MarshalJSON() ([]byte, error) {
 	var w wire.Writer
@@ -116,9 +124,9 @@ func (d division) joined(twins division) division {
 func (d division) trimmed(keep uint64) division {
 	d.Shares = slices.Clone(d.Shares)
 	for i, s := range d.Shares {
-		end, _ := slices.BinarySearch(s.Kept, keep+1)
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
-		d.Shares[i].Floor, d.Shares[i].Kept = min(s.Floor, keep), s.Kept[:end]
+		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
+		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
 	}
 	return d
 }
@@ -173,99 +181,4 @@ func (s *Store) MayHaveHad(r *report.Report, sent time.Time) (bool, error) {
 func (s *Store) Operations() (operation.List, <-chan struct{}) {
 	now := s.current.Load()
 	return now.Operations, now.redivided
-}
-
-// Follow gives each operation that is new to the log its share. That waits for the hub's clock. mayBePlea sees reports in order.
-// Afterwards, whatever was read from the log in an earlier operation must be forgotten.
-func (s *Store) Follow(ctx context.Context, order operation.Order, mayBePlea func(*report.Report) bool) error {
-	was := s.current.Load().division
-	if was.Operations.Covers(order.List) {
-		return nil
-	}
-	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
-	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
-		return ErrPaused
-	}
-	before := now.scopeOf(was.Operations.Running().ID)
-	saidDrill := before.known.Running().Drill
-	for i, o := range now.Operations {
-		if o.ID <= was.Operations.Running().ID {
-			continue
-		}
-		handover, isKnown := order.Handovers[o.ID]
-		if !isKnown {
-			handover.Drift = o.Drift
-		}
-		next, err := s.shareAfter(ctx, now.scopeOf(now.Operations[i-1].ID), o.ID, handover, mayBePlea)
-		if err != nil {
-			return err
-		}
-		if next.Warning = before.Warning; !saidDrill {
-			next.Warning = operation.Warning{Unwarned: s.Head()}
-		}
-		now.Shares = append(now.Shares, next)
-	}
-	defer s.awaitTwin()
-	return s.changeTime(ctx, func(next state) error {
-		if term != s.term.Load() {
-			return ErrPaused
-		}
-		if last := len(now.Shares) - 1; last >= len(was.Shares) && !saidDrill {
-			now.Shares[last].Unwarned = next.Head
-		}
-		next.division = next.joined(now)
-		s.families.Purge()
-		return s.commit(next)
-	})
-}
-
-// shareAfter leaves to a drill only what was surely saved before its end. To a real operation, or a drill of which the form said nothing, it leaves only what that has counted.
-// Real calls and possible pleas that are carried over, or that the hubs may lack, are kept.
-func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, mayBePlea func(*report.Report) bool) (share, error) {
-	if hash, err := s.Hash(h.Cut); errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash {
-		h = operation.Handover{Drift: h.Drift} // The hubs knew another log.
-	} else if err != nil {
-		return share{}, err
-	}
-	// Reports whose time is in doubt lie after a cut.
-	began, err := s.CutAt(ctx, id.Time())
-	sure, failure := s.CutAt(ctx, id.Time().Add(-h.Drift))
-	for _, err := range []error{err, failure} {
-		if err != nil && !errors.Is(err, ErrNoClock) {
-			return share{}, err
-		}
-	}
-	last, floor := ended.known.Running(), min(h.Counted, s.Head())
-	if last.Drill && ended.Unwarned < sure {
-		floor = sure
-	}
-	next, callers := share{Operation: id, Floor: max(floor, ended.Floor), Began: began}, map[string]bool{}
-	isReal := func(saved *Saved) bool {
-		return !last.Drill || ended.Missed(saved.Seq) || callers[saved.Report.Reporter] || saved.Report.SaysNoDrill() ||
-			ended.known.WasRealBefore(last.ID, operation.Message{Home: s.Producer(), Received: saved.Received})
-	}
-	from, carried := h.Sent, slices.Clone(h.Carried)
-	for _, stub := range h.Unfetched {
-		if saved, err := s.FindOrigin(stub.Origin); err == nil && (isReal(&saved) || saved.Report.CarriedTo(s.Producer())) {
-			carried = append(carried, saved.Seq)
-		} else if err != nil && !errors.Is(err, ErrNotFound) {
-			return share{}, err
-		}
-	}
-	if slices.Sort(carried); len(carried) > 0 {
-		from = min(from, max(carried[0], 1)-1)
-	}
-	err = s.scanIn(ended, from, next.Floor, func(saved Saved) error {
-		_, isCarried := slices.BinarySearch(carried, saved.Seq)
-		mayLackIt := saved.Seq > h.Sent && isReal(&saved)
-		if r := &saved.Report; isCarried || mayLackIt && (callers[r.Reporter] || mayBePlea(r)) {
-			next.Kept, callers[r.Reporter] = append(next.Kept, saved.Seq), r.Reporter != ""
-		}
-		return nil
-	})
-	if len(next.Kept) > mostKept {
-		i, _ := slices.BinarySearch(next.Kept, ended.Floor+1)
-		next.Floor, next.Kept = ended.Floor, next.Kept[:i]
-	}
-	return next, err
 }

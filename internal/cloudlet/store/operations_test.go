@@ -56,7 +56,13 @@ func (m *plainDivision) open(role role, options ...Option) *Store {
 	return s
 }
 
-func isPleaText(r *report.Report) bool { return strings.HasPrefix(r.Text, "plea") }
+// byFirstWord takes a text's first word for its sort.
+func byFirstWord(saysExercise bool) Reader {
+	return Reader{SaysExercise: saysExercise, Sort: func(r *report.Report) Sort {
+		word, _, _ := strings.Cut(r.Text, " ")
+		return map[string]Sort{"plea": Plea, "placed": PlacedPlea, "place": Place, "word": Word}[word]
+	}}
+}
 
 func (m *plainDivision) save(*rapid.T) {
 	m.tick()
@@ -73,7 +79,7 @@ func (m *plainDivision) save(*rapid.T) {
 // link has the cloudlet follow, and the hubs get some way with its log.
 func (m *plainDivision) link(t *rapid.T) {
 	m.tick()
-	must(m, m.store.Follow(context.Background(), m.order, isPleaText))
+	must(m, m.store.Follow(context.Background(), m.order, byFirstWord(m.order.List[m.followed-1].Drill)))
 	m.followed, m.wasWarned = len(m.order.List), m.wasWarned && m.order.List.Running().Drill
 	m.counted = rapid.Uint64Range(m.counted, m.store.Head()).Draw(t, "counted")
 	m.sent = rapid.Uint64Range(m.sent, m.store.Head()).Draw(t, "sent")
@@ -199,7 +205,7 @@ func TestAPurgeDeletesJustWhatNoOtherOperationHas(t *testing.T) {
 func TestACopyOfADrillsReportStaysInTheDrill(t *testing.T) {
 	s, ctx, ended := openStore(t, t.TempDir()), t.Context(), time.Now().Add(-time.Minute)
 	must(t, s.SetClock(time.Now(), time.Now(), 0))
-	must(t, s.Follow(ctx, operation.Order{List: operation.List{{Drill: true}, {ID: operation.ID(ended.UnixMilli())}}}, isPleaText))
+	must(t, s.Follow(ctx, operation.Order{List: operation.List{{Drill: true}, {ID: operation.ID(ended.UnixMilli())}}}, byFirstWord(true)))
 	for i, latest := range []time.Time{ended.Add(-time.Second), ended.Add(time.Second), {}} {
 		origin := report.Origin{ID: report.OriginID{Producer: "p2", Boot: 7, Counter: uint64(i + 1)}, Latest: latest}
 		_, _, err := s.Save(ctx, &report.Report{Text: []string{"played", "real", "in doubt"}[i], Origin: origin}, nil)

@@ -36,8 +36,9 @@ type Unfinished struct {
 	// Stubs are of the possible pleas that are still at each cloudlet, and Wanted has the keys of those that have been asked for.
 	Stubs  map[string]call.Stubs
 	Wanted []uint64
-	// Closed are as in a ledger.Beginning.
+	// Closed are as in a ledger.Beginning. Unsent gives, by their first cloudlets, the origins of those that have come only by another way.
 	Closed []uint64
+	Unsent map[string]call.Stubs
 
 	// loads have the chosen rows' messages, and ids what is known of the other IDs.
 	loads     [][]call.CarriedMessage
@@ -77,7 +78,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 	}
 	holders := c.holders(u.Cursors)
 	u.decisions, u.texted = c.decisions(holders)
-	u.Closed, u.ids.Taken = c.closedUnsent(u.Cursors)
+	c.listClosedUnsent(&u)
 	u.ids.Ceilings = x.ceilings(holders)
 	return u
 }
@@ -174,34 +175,43 @@ func MayReadAgain(cursor call.Cursor) bool {
 	return cursor.Earlier != 0 && cursor.Marks[0].Seq <= cursor.Earlier
 }
 
-// isSent reports whether its first cloudlet has sent a message from its log, for the last time. A hub's desk, a site's decision
+// isSent reports whether its first cloudlet has sent a message from its log. A hub's desk, a site's decision
 // or a carrier may have brought it sooner, and a held one has no seq.
 func isSent(m *scene.Message, cursor call.Cursor) bool {
-	return m.Producer == m.Home() && m.Seq != 0 && !MayReadAgain(cursor) && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
+	return m.Producer == m.Home() && m.Seq != 0 && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
 }
 
-// closedUnsent returns the keys, rising, of the decided messages that are neither sent nor taken. It also gives
-// the hashes of their IDs, and of those that earlier operations have left so, since another log may come to the same seqs.
-func (c *cargo) closedUnsent(cursors map[string]call.Cursor) (keys, ids []uint64) {
+// listClosedUnsent notes the decided messages that are not taken, and that their cloudlets may yet send. It also notes
+// their IDs, and those that earlier operations have left so, since another log may come to the same seqs.
+func (c *cargo) listClosedUnsent(u *Unfinished) {
+	u.Unsent = map[string]call.Stubs{}
 	for stored := range c.scan(key(messagesTable), nil, false) {
 		m := &message{}
-		if decode(stored.Value(), m.code); !m.hasCome() || len(m.Marks) == 0 || c.taken[m.Key] || isSent(&m.Message, cursors[m.Producer]) {
+		if decode(stored.Value(), m.code); !m.hasCome() || len(m.Marks) == 0 || c.taken[m.Key] {
 			continue
 		}
-		if keys = append(keys, m.Key); m.Seq > cursors[m.Producer].Marks[0].Seq {
-			for _, borne := range m.Bears {
-				ids = append(ids, hashOf(borne.ID))
-			}
+		cursor := u.Cursors[m.Producer]
+		wasSent := isSent(&m.Message, cursor)
+		if !wasSent || MayReadAgain(cursor) {
+			u.Closed = append(u.Closed, m.Key)
+		}
+		if wasSent {
+			continue
+		}
+		if !m.Origin.IsZero() {
+			u.Unsent[m.Home()] = append(u.Unsent[m.Home()], call.Stub{Origin: m.Origin})
+		}
+		for _, borne := range m.Bears {
+			u.ids.Taken = append(u.ids.Taken, hashOf(borne.ID))
 		}
 	}
 	for stored := range c.scan(key(idsTable), nil, false) {
 		var l label
 		if decode(stored.Value(), l.code); l == (label{}) {
-			ids = append(ids, lastNumber(stored.Key()))
+			u.ids.Taken = append(u.ids.Taken, lastNumber(stored.Key()))
 		}
 	}
-	slices.Sort(keys)
-	return keys, ids
+	slices.Sort(u.Closed)
 }
 
 // holders names the cloudlets that have cursors, and any other that has had a message which is taken.
@@ -250,7 +260,8 @@ func (u Unfinished) Journal(at time.Time) []*call.Entry {
 	entries := []*call.Entry{{At: at, Wanted: u.Wanted, Carried: &u.ids}}
 	for _, producer := range slices.Sorted(maps.Keys(u.Cursors)) {
 		c := u.Cursors[producer]
-		entries[0].Deliveries = append(entries[0].Deliveries, call.Delivery{Producer: producer, Batch: call.Batch{Stubs: u.Stubs[producer], Through: c.Marks[0], Done: c.Done, Top: c.Top}})
+		b := call.Batch{Stubs: u.Stubs[producer], Through: c.Marks[0], Done: c.Done, Top: c.Top, Plain: MayReadAgain(c)}
+		entries[0].Deliveries = append(entries[0].Deliveries, call.Delivery{Producer: producer, Batch: b})
 	}
 	for _, d := range u.decisions {
 		entries = append(entries, &call.Entry{At: d.At, Decision: &d, Again: true})

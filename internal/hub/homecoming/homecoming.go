@@ -82,10 +82,11 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 	var texted []uint64
 	for _, it := range items {
 		err := it.Check()
+		it, outlasts := homeward.Outlasting(h.Ledger.Operations(), h.Ledger.FirstRules().Settings)(it)
 		switch {
 		case err != nil:
 			err = &ledger.Refusal{Reason: err.Error()}
-		case !homeward.Outlasting(h.Ledger.Operations(), h.Ledger.FirstRules().Settings)(it):
+		case !outlasts:
 		case it.Decision != nil:
 			err = h.Calls.Adopt(ctx, []call.Decision{*it.Decision})
 		case it.Event != nil:

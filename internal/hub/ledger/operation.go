@@ -34,7 +34,7 @@ var (
 // Beginning ends the running operation, and begins another.
 type Beginning struct {
 	Operation operation.Operation `json:"operation"`
-	// Handovers, by cloudlet, need only Drift, Sent, Carried and Unfetched.
+	// Handovers, by cloudlet, need not say how far their logs are counted.
 	Handovers map[string]operation.Handover `json:"handovers,omitempty"`
 	// Calls are the first entries of its journal. They were worked out from so many entries of the last.
 	Calls     []*call.Entry `json:"calls,omitempty"`
@@ -43,6 +43,11 @@ type Beginning struct {
 	Closed []uint64 `json:"closed,omitempty"`
 	// Trace may be given after a restore. If it is of the operation that begins again, that one's events keep their IDs.
 	Trace *Trace `json:"trace,omitempty"`
+}
+
+// isOfAnEarlierRelease reports whether a switch is from before whole rows were carried. It is decided as it was then.
+func (b *Beginning) isOfAnEarlierRelease() bool {
+	return len(b.Calls) == 0 || b.Calls[0].Carried == nil
 }
 
 // beganFact is the last fact of one operation, and the first that the next one's file holds.
@@ -55,6 +60,8 @@ type beganFact struct {
 	Used  ranking.Incarnation `json:"used"`
 	// Places are the rulings that add to the gazetteer.
 	Places []rules.Ruling `json:"places,omitempty"`
+	// PlacesBefore are the same under their old numbers and epochs, which the names of the cloudlets' vocabularies depend on.
+	PlacesBefore []rules.Ruling `json:"places_before,omitempty"`
 	// AfterRestore means that the operation had begun before, in a history that was lost.
 	AfterRestore bool `json:"after_restore,omitempty"`
 	// Events are those that it had there. They do not outlast it.
@@ -75,6 +82,8 @@ type operationMemory struct {
 	used ranking.Incarnation
 	// began has each beganFact, with its number.
 	began []keptFact[*beganFact]
+	// former are the last versions of the rules in earlier operations, as far as they say how a report is read. Cloudlets may still hold them.
+	former []*edition
 	// progress is replaced, never changed.
 	progress map[string]operation.Progress
 }
@@ -100,7 +109,8 @@ func (o operationMemory) withoutEnded(e *call.Entry) *call.Entry {
 	kept.Quotes = slices.DeleteFunc(slices.Clone(kept.Quotes), func(q *call.Quote) bool { return wasClosed(q.Key) })
 	kept.Deliveries = slices.Clone(kept.Deliveries)
 	for i, d := range kept.Deliveries { // A message that stands for others stays, since those may be new.
-		kept.Deliveries[i].Calls = slices.DeleteFunc(slices.Clone(d.Calls), func(c call.Call) bool { return c.More == 0 && wasClosed(c.Key) })
+		recalled := o.progress[operation.CloudletNode(d.Producer)].Recalled
+		kept.Deliveries[i].Calls = slices.DeleteFunc(slices.Clone(d.Calls), func(c call.Call) bool { return c.More == 0 && wasClosed(c.Key) && !slices.Contains(recalled, c.Seq) })
 		kept.Deliveries[i].Stubs = slices.DeleteFunc(slices.Clone(d.Stubs), func(s call.Stub) bool { return wasClosed(call.KeyOf(s.Origin)) })
 	}
 	return &kept
@@ -196,9 +206,14 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		if err := m.checkBeginning(b); err != nil {
 			return effect{}, err
 		}
-		f.Handovers, f.Closed = m.handovers(b.Handovers), b.Closed
-		ended.Unwarned = m.unwarned(ended)
+		f.Closed, ended.Unwarned = b.Closed, m.unwarned(ended, b.isOfAnEarlierRelease())
 		f.Operations = f.Operations.Join(operation.List{ended})
+	}
+	if !f.AfterRestore || b.Handovers != nil {
+		f.Handovers = m.handovers(b)
+	}
+	if !b.isOfAnEarlierRelease() {
+		f.PlacesBefore = mapRulingsOf(m.newest().rules)
 	}
 	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
 	if f.AfterRestore && m.reborn {
@@ -236,26 +251,35 @@ func (m *memory) checkBeginning(b *Beginning) error {
 	return nil
 }
 
-// unwarned names the cloudlets that have not followed a drill, and were last known to work in a real operation.
-func (m *memory) unwarned(drill operation.Operation) (ids []string) {
+// unwarned names the cloudlets whose forms may not have said that a drill is one.
+func (m *memory) unwarned(drill operation.Operation, asEarlier bool) (ids []string) {
 	for _, member := range m.fleet() {
-		if m.operations.isUnwarned(member.ID, drill) {
+		if m.operations.missedDrill(member.ID, drill) || !asEarlier && m.isUnheard(member.ID, drill) {
 			ids = append(ids, member.ID)
 		}
 	}
 	return ids
 }
 
-func (o operationMemory) isUnwarned(cloudlet string, drill operation.Operation) bool {
+// missedDrill reports whether a cloudlet has not followed a drill, and was last known to work in a real operation.
+func (o operationMemory) missedDrill(cloudlet string, drill operation.Operation) bool {
 	last := o.progress[operation.CloudletNode(cloudlet)].Running
 	i, _ := o.list.Index(last)
 	return drill.Drill && last < drill.ID && !o.list[i].Drill
 }
 
+// isUnheard reports whether a cloudlet has never linked, in a drill after the first operation. It may have been enrolled in a real one.
+func (m *memory) isUnheard(cloudlet string, drill operation.Operation) bool {
+	_, hasFollowed := m.operations.progress[operation.CloudletNode(cloudlet)]
+	_, wasCounted := m.marks[cloudlet]
+	return drill.Drill && drill.ID != 0 && !hasFollowed && !wasCounted
+}
+
 // RealInTheDrill returns a test for the messages that are no part of the drill which the ledger holds: their senders say so, or they came
 // too late for the operation before, or from a form that did not say "exercise" yet. It returns nil in a real operation.
 func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
-	o, drill := l.view().operations, l.Operation()
+	view := l.view()
+	o, drill := view.operations, view.heldOperation()
 	if !drill.Drill {
 		return nil
 	}
@@ -269,7 +293,7 @@ func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
 		if isACopy := m.Home != producer; isACopy { // Its counter is no higher than its seq at home.
 			wasUnwarned = wasUnwarned || c.Origin.Counter <= o.progress[operation.CloudletNode(m.Home)].LastMissed()
 		}
-		return wasUnwarned || o.isUnwarned(m.Home, drill) || o.list.WasRealBefore(drill.ID, m)
+		return wasUnwarned || o.missedDrill(m.Home, drill) || view.isUnheard(m.Home, drill) || o.list.WasRealBefore(drill.ID, m)
 	}
 }
 
@@ -279,27 +303,38 @@ func (l *Ledger) IsEventOfAnEndedOperation(id uint64) bool {
 }
 
 // handovers adds how far each cloudlet's log has been counted.
-func (m *memory) handovers(given map[string]operation.Handover) map[string]operation.Handover {
+func (m *memory) handovers(b *Beginning) map[string]operation.Handover {
 	all := map[string]operation.Handover{}
-	maps.Copy(all, given)
+	maps.Copy(all, b.Handovers)
 	for id, mark := range m.marks {
 		h := all[id]
 		h.Counted, h.Cut, h.Hash = mark.Cut, mark.Cut, mark.Hash
 		for _, gap := range mark.Gaps {
-			h.Counted = min(h.Counted, gap.After)
+			if h.Counted = min(h.Counted, gap.After); !b.isOfAnEarlierRelease() {
+				h.Gaps = append(h.Gaps, [2]uint64{gap.After, gap.Through})
+			}
 		}
 		all[id] = h
 	}
 	return all
 }
 
-// placesOf returns the rulings in force that are about the map and no event, numbered anew.
-func placesOf(r *rules.Rules) (kept []rules.Ruling) {
+// mapRulingsOf returns the rulings in force that are about the map and no event, without their notes.
+func mapRulingsOf(r *rules.Rules) (kept []rules.Ruling) {
 	for _, ruling := range r.InForce() {
-		if ruling.Action == rules.AddPlace || ruling.Action == rules.AddAlias && len(ruling.Events) == 0 {
-			ruling.Seq, ruling.FromEpoch, ruling.Note = uint64(len(kept)+1), 0, ""
+		if isAboutTheMap(ruling) {
+			ruling.Note = ""
 			kept = append(kept, ruling)
 		}
+	}
+	return kept
+}
+
+// placesOf numbers those anew.
+func placesOf(r *rules.Rules) []rules.Ruling {
+	kept := mapRulingsOf(r)
+	for i := range kept {
+		kept[i].Seq, kept[i].FromEpoch = uint64(i+1), 0
 	}
 	return kept
 }
@@ -314,6 +349,7 @@ func (m *memory) absorbBeginning(f *beganFact) {
 	o := &m.operations
 	o.list, o.held, o.used = o.list.Join(f.Operations), f.Operations.Running().ID, f.Used
 	o.began = append(slices.Clip(o.began), keptFact[*beganFact]{m.facts, f})
+	o.keepFormer(m.editions, f.PlacesBefore)
 	last := m.newest()
 	r := *last.rules
 	r.Settings.Drill, r.Rulings, r.Carried, r.Moving = f.Operations.Running().Drill, f.Places, nil, nil
@@ -322,6 +358,21 @@ func (m *memory) absorbBeginning(f *beganFact) {
 	if began := o.held.Time(); began.After(m.rebornAt) { // Those who follow the calls start again, as after a restore.
 		m.rebornAt = began
 	}
+}
+
+// keepFormer takes an ended operation's editions. Its rulings are gone, so each is kept as it is, and with the places that had been added when the next came.
+func (o *operationMemory) keepFormer(editions []*edition, places []rules.Ruling) {
+	const mostFormer = 32
+	o.former = slices.Clip(o.former)
+	editions = slices.DeleteFunc(slices.Clone(editions), func(e *edition) bool { return e.onlySites })
+	for i, e := range editions {
+		ruled := *e.rules
+		ruled.Rulings = slices.DeleteFunc(slices.Clone(places), func(r rules.Ruling) bool { return i+1 < len(editions) && r.FromEpoch > editions[i+1].from })
+		if o.former = append(o.former, e); len(ruled.Rulings) > 0 {
+			o.former = append(o.former, newEdition(&ruled, 0, nil))
+		}
+	}
+	o.former = slices.Clone(o.former[max(len(o.former)-mostFormer, 0):])
 }
 
 // markFirstStep has an operation's first step say what it starts from.

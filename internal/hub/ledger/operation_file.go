@@ -204,8 +204,7 @@ func (l *Ledger) firstCalls(b *Beginning, f *beganFact) (entries []*call.Entry, 
 // leavesADecisionBehind reports whether one has come, while a Beginning was on its way, that firstCalls cannot take along with its call.
 // After a real operation, that is one which reopens a call that stays behind. After a drill, it is any on a call that goes along.
 func (l *Ledger) leavesADecisionBehind(b *Beginning) (bool, error) {
-	carriesWholeRows := len(b.Calls) > 0 && b.Calls[0].Carried != nil // Earlier releases did not, and refused nothing.
-	if !carriesWholeRows || l.mem.operations.list.Running().ID != l.mem.operations.held {
+	if b.isOfAnEarlierRelease() || l.mem.operations.list.Running().ID != l.mem.operations.held {
 		return false, nil
 	}
 	goesAlong, wasDrill := map[uint64]bool{}, l.mem.heldOperation().Drill

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"log/slog"
 	"time"
 
 	"crest/internal/model/district"
@@ -77,10 +78,18 @@ func (l *Ledger) RenewLexicon(at time.Time) (bool, error) {
 	return err == nil, err
 }
 
-// MarkDrill makes a cluster's first operation an exercise, unless it is one or has ended.
+// MarkDrill makes a cluster's first operation an exercise, unless it is one or has ended. That reaches back to its start,
+// so it is only for a new cluster, or for a drill of a release without operations. Any other has had real calls.
 func (l *Ledger) MarkDrill(at time.Time) error {
+	const firstWithOperations = 8
 	if now, _ := l.NewestRules(); now.Settings.Drill || len(l.view().operations.list) > 0 {
 		return nil
+	}
+	if n := l.CallEntries(); n > 0 {
+		if last, err := l.CallEntry(n); err != nil || last.Format >= firstWithOperations {
+			slog.Error("the setting `drill` is ignored, since this cluster has had real calls; take it out, and use `crest operation start NAME --drill`")
+			return nil //nolint:nilerr // In doubt they are real.
+		}
 	}
 	_, err := l.SetRules(RulesChange{By: "the settings", At: at, Drill: true})
 	return err

@@ -8,6 +8,7 @@
 //
 //   - In doubt, a report is real. That goes for one that a cloudlet saved after a reboot without a link, for a plea that a new
 //     disk holds for its mirror, and for the last 9 s of a drill for each day that the cloudlet had been away, up to a minute.
+//     If the cloudlet has missed the last `crest accept-clock`, that step is in doubt too.
 //   - A report that is carried by hand keeps its time, so a drill's export or bundle adds nothing to a storm: its reports count
 //     as saved before. Nor do the decisions that a site's staff made on a drill's calls.
 //   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt.
@@ -18,14 +19,15 @@
 // A closed row of the same sender goes along only if the open one would be different without it. The hubs first sort the next
 // journal in memory, and refuse the switch if any row would change. A decision that overtakes it has it worked out anew. Texts that crest could not read count as
 // calls here. Possible pleas always go along, also through a drill. Incidents do not. A closed call that its cloudlet has yet to
-// send is left out when it comes, in any later operation. Each author's first decision on a carried row with several messages
+// send is left out when it comes, in any later operation. If its caller has written since, unheard, it comes again, open.
+// cloudlet/store/follow_calls.go lists what else a cloudlet keeps. Each author's first decision on a carried row with several messages
 // gets 409, once at each hub.
 //
 // Before a drill, the hubs ask every cloudlet that they have ever counted. They refuse while one does not answer or a call is
 // open, since real people would be taken for actors. Such a cloudlet must return, or be retired. A report that a cloudlet saves
 // before its form says "exercise" is real, and so is one whose sender says that it is no drill. Its call shows in the drill, with `real` set and `exercise` false in every format.
 // Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. The
-// first rankings after a real operation also count what that one had not ranked.
+// first rankings after a real operation also count what that one had not ranked, copies that were carried by hand too.
 //
 // # Ended operations
 //
@@ -40,7 +42,8 @@
 //
 // # Exports and purges
 //
-// A call that was carried over stays until the later operation is purged too. An export has operation.json, rankings.jsonl (the
+// A call that was carried over stays until the later operation is purged too. So does a report that gives only an address, if
+// its sender's call may have been waiting at another cloudlet. An export has operation.json, rankings.jsonl (the
 // newest revision of each epoch, followed by its districts), calls.jsonl (with each message, decision and possible plea),
 // calls.csv, incidents.jsonl and changes.json, and unless it is redacted, rulings.json and timeline.csv.
 //

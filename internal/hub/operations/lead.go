@@ -49,8 +49,7 @@ func (s *Service) NewLead(ctx context.Context) (*Lead, error) {
 	l := s.Ledger
 	if l.HoldsEndedOperation() {
 		slog.Warn("the ledger is of an operation that has ended, so the running one begins again")
-		again := ledger.Beginning{Operation: l.Operations().Running(), Calls: s.restoredCalls(ctx), Trace: s.Recovery.NewestTrace(ctx, 0)}
-		if err := l.Begin(again); err != nil {
+		if err := l.Begin(s.beginningAgain(ctx)); err != nil {
 			return nil, err
 		}
 		return nil, ledger.ErrNextOperation

@@ -122,14 +122,12 @@ func someOf(ids []string) string {
 	return strings.Join(ids, ", ")
 }
 
-// restoredCalls returns the real rows that are not closed in a backup from an ended operation. They may have been carried, and their cloudlets
+// beginningAgain takes along the real rows that are not closed in a backup from an ended operation. They may have been carried, and their cloudlets
 // may be gone. Those of a purged operation are left to the cloudlets, which send again all that the running one has.
-func (s *Service) restoredCalls(ctx context.Context) []*call.Entry {
+func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 	list, held := s.Ledger.Operations(), s.Ledger.Operation()
+	b := ledger.Beginning{Operation: list.Running(), Trace: s.Recovery.NewestTrace(ctx, 0)}
 	i, _ := list.Index(held.ID)
-	if slices.ContainsFunc(list[i:], operation.Operation.IsPurged) {
-		return nil
-	}
 	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill()}
 	for j := i + 1; j < len(list); j++ { // A drill follows a real operation only once every call is closed.
 		choice.OnlyDoubtful = choice.OnlyDoubtful || list[j].Drill && !list[j-1].Drill
@@ -139,10 +137,18 @@ func (s *Service) restoredCalls(ctx context.Context) []*call.Entry {
 	}
 	if err != nil {
 		slog.Error("cannot read the backup's calls, so only those that the cloudlets have come back, without their decisions", "error", err)
-		return nil
+		return b
 	}
-	if left.Cursors, left.Stubs, left.Wanted = nil, nil, nil; !list.Running().Drill {
+	b.Handovers = s.handovers(left, b.Operation.ID.Time())
+	for id, h := range b.Handovers {
+		h.Drift = b.Operation.Drift
+		b.Handovers[id] = h
+	}
+	if left.Cursors, left.Stubs, left.Wanted = nil, nil, nil; !b.Operation.Drill {
 		left.LeaveDrills()
 	}
-	return left.Journal(s.Clock.Now().UTC())
+	if !slices.ContainsFunc(list[i:], operation.Operation.IsPurged) {
+		b.Calls = left.Journal(s.Clock.Now().UTC())
+	}
+	return b
 }

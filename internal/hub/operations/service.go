@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +21,6 @@ import (
 	"crest/internal/hub/membership"
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/votestore"
-	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
@@ -31,9 +29,6 @@ import (
 const (
 	// Dir lies in a hub's folder, and has a folder for each ended operation, with its previews of photos.
 	Dir = "operations"
-	// A clock that has not heard the hubs falls behind by at most one part in driftShare. mostDrift bounds what one long-lost cloudlet leaves in doubt.
-	driftShare = 10_000
-	mostDrift  = time.Minute
 	// A switch that a call or a decision overtakes is worked out anew, up to mostTries times.
 	mostTries = 3
 )
@@ -50,7 +45,7 @@ func Enter(dir string, l *ledger.Ledger) error {
 		return err
 	}
 	return operation.Enter(dir, l.Operation().ID, func(was operation.ID) error {
-		err := outbox.KeepOnly(dir, homeward.Outlasting(l.Operations(), l.FirstRules().Settings))
+		err := outbox.KeepOnly(dir, homeward.Leaving(was, l.Operations(), l.FirstRules().Settings))
 		gallery, kept := filepath.Join(dir, diskspace.GalleryDir), folderOf(dir, was)
 		if durable.MakeDir(kept) == nil && os.Rename(gallery, filepath.Join(kept, diskspace.GalleryDir)) == nil {
 			err = errors.Join(err, durable.Sync(kept))
@@ -150,29 +145,4 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 		b.Operation.Drift = max(b.Operation.Drift, h.Drift)
 	}
 	return b.Operation, as.Begin(b)
-}
-
-func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]operation.Handover {
-	all := map[string]operation.Handover{}
-	for _, m := range s.Ledger.Fleet() {
-		h := operation.Handover{Sent: left.Cursors[m.ID].Marks[0].Seq}
-		for _, stub := range left.Stubs[m.ID] {
-			h.Unfetched = append(h.Unfetched, call.Stub{Origin: stub.Origin})
-		}
-		all[m.ID] = h
-	}
-	for q := range left.Messages {
-		if h, known := all[q.Producer]; known && q.Seq != 0 {
-			h.Carried = append(h.Carried, q.Seq)
-			all[q.Producer] = h
-		}
-	}
-	if latest := s.Ledger.Latest(); latest != nil {
-		for _, m := range latest.Missing {
-			h := all[m.ID]
-			h.Drift = min(max(now.Sub(m.Since), 0)/driftShare, mostDrift)
-			all[m.ID] = h
-		}
-	}
-	return all
 }

@@ -10,7 +10,7 @@ type Hub struct {
 	ID string `json:"id"`
 	// Cluster is the cluster's ID, which ClusterID gives if this is empty.
 	Cluster string `json:"cluster,omitempty"`
-	// Drill makes the cluster an exercise. The rules keep that, so taking it out changes nothing.
+	// Drill makes a cluster an exercise, unless it has had real calls. The rules keep that, so taking it out changes nothing.
 	Drill bool `json:"drill,omitempty"`
 	// OneMachine is in the files of earlier releases, and has no effect.
 	OneMachine bool `json:"one_machine,omitempty"`

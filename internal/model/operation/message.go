@@ -54,3 +54,31 @@ func (l List) WasPlayed(m Message) bool {
 func (l List) WasRealBefore(id ID, m Message) bool {
 	return !m.Received.IsZero() && m.Received.Before(id.Time()) && !l.WasPlayed(m)
 }
+
+// Fate is what has become of the operation that a message is of.
+type Fate int
+
+// The fates.
+const (
+	// Real is that of the running operation, and of a real one that has ended.
+	Real Fate = iota
+	// Played is that of an ended drill, whether or not it is purged.
+	Played
+	// Purged is that of a real operation whose records are to be deleted. The message may have gone on to the next.
+	Purged
+)
+
+// FateOf gives Real in doubt.
+func (l List) FateOf(m Message) Fate {
+	if l.WasPlayed(m) {
+		return Played
+	}
+	i, found := l.Index(ID(m.Received.UnixMilli()))
+	if !found {
+		i--
+	}
+	if i >= 0 && l[i].IsPurged() {
+		return Purged
+	}
+	return Real
+}

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 )
 
 // Order tells a cloudlet of the operations, as a dispatch. It answers with a Reply once it works in the last.
 type Order struct {
 	List List `json:"list"`
-	// Handovers go by the operation that each begins. A restore can lose one.
+	// Handovers go by the operation that each begins. A restore replaces one by what its backup says, or loses it.
 	Handovers map[ID]Handover `json:"handovers,omitempty"`
 }
 
@@ -21,13 +22,27 @@ type Handover struct {
 	// Rankings had counted all reports up to Counted, and the hubs had all calls up to Sent.
 	Counted uint64 `json:"counted,omitempty"`
 	Sent    uint64 `json:"sent,omitempty"`
-	// Those seqs are of the log that has Hash at Cut.
-	Cut  uint64 `json:"cut,omitempty"`
-	Hash uint64 `json:"hash,omitempty"`
+	// Done are as in a call.Cursor. Earlier means that Sent was by an earlier release, which may have passed over pleas.
+	Done    []uint64 `json:"done,omitempty"`
+	Earlier bool     `json:"earlier,omitempty"`
+	// Gaps, if there are any, give all that no ranking had counted up to Cut: the reports after one seq, through another.
+	Gaps [][2]uint64 `json:"gaps,omitempty"`
+	// Uncounted are reports that were carried by hand, and whose copies no ranking had counted, wherever they lie.
+	Uncounted report.Runs `json:"uncounted,omitempty"`
+	// CallsFrom is when the oldest call was made that may have been waiting at any cloudlet.
+	CallsFrom time.Time `json:"calls_from,omitzero"`
+	// CountedUntil is the end of the last ranking's epoch, if that counted this cloudlet.
+	CountedUntil time.Time `json:"counted_until,omitzero"`
+	// Those seqs are of the log that has Hash at Cut. Marks are those of its call.Cursor, and show how much another log shares with it.
+	Marks []call.Mark `json:"marks,omitempty"`
+	Cut   uint64      `json:"cut,omitempty"`
+	Hash  uint64      `json:"hash,omitempty"`
 	// Carried are the messages of the calls that go on in the next operation.
 	Carried []uint64 `json:"carried,omitempty"`
 	// Unfetched gives the origins of the possible pleas that go on too, and whose texts the hubs lack.
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
+	// Closed gives those of its messages that have reached the hubs by another way, and were closed.
+	Closed call.Stubs `json:"closed,omitempty"`
 }
 
 // Warning says which reports a cloudlet saved while its form did not say that a drill is one. Those are real.
@@ -56,6 +71,8 @@ func (w Warning) LastMissed() uint64 {
 type Progress struct {
 	Running ID `json:"running"`
 	Warning
+	// Recalled has the seqs, rising, of the closed calls that it sends again, since their senders have written since.
+	Recalled []uint64 `json:"recalled,omitempty"`
 	// Erased are the purged operations of which it holds nothing.
 	Erased []ID `json:"erased,omitempty"`
 }
@@ -70,7 +87,8 @@ func (p Progress) Covers(l List) bool {
 
 // Equal reports whether two say the same.
 func (p Progress) Equal(other Progress) bool {
-	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Relapses, other.Relapses) && slices.Equal(p.Erased, other.Erased)
+	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Relapses, other.Relapses) &&
+		slices.Equal(p.Recalled, other.Recalled) && slices.Equal(p.Erased, other.Erased)
 }
 
 // Reply is a cloudlet's answer to an Order.

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"crest/internal/model/operation"
+)
+
+// mostKept bounds all shares' Kept together, which are written with every commit, in one entry.
+const mostKept = 400_000
+
+// Follow gives each operation that is new to the log its share. That waits for the hub's clock.
+// Afterwards, whatever was read from the log in an earlier operation must be forgotten.
+func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader) error {
+	was := s.current.Load().division
+	if was.Operations.Covers(order.List) {
+		return nil
+	}
+	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
+	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
+		return ErrPaused
+	}
+	before := now.scopeOf(was.Operations.Running().ID)
+	saidDrill := before.known.Running().Drill && reader.SaysExercise
+	for i, o := range now.Operations {
+		if o.ID <= was.Operations.Running().ID {
+			continue
+		}
+		handover, isKnown := order.Handovers[o.ID]
+		if !isKnown {
+			handover.Drift = o.Drift
+		}
+		ended := now.scopeOf(now.Operations[i-1].ID)
+		if ended.Warning = before.Warning; !saidDrill {
+			ended.Warning = operation.Warning{Unwarned: s.Head()}
+		}
+		next, err := s.shareAfter(ctx, ended, o.ID, handover, reader)
+		if err != nil {
+			return err
+		}
+		if now.Shares = append(now.Shares, next); now.kept() > mostKept {
+			slog.Error("too many calls go on to the next operation, so it gets all of the last one's reports, and a purge leaves them", "calls", len(next.Kept))
+			now.Shares[len(now.Shares)-1] = share{Operation: o.ID, Floor: ended.Floor, Began: next.Began, Warning: next.Warning, Kept: ended.Kept}
+		}
+	}
+	defer s.awaitTwin()
+	return s.changeTime(ctx, func(next state) error {
+		if term != s.term.Load() {
+			return ErrPaused
+		}
+		if last := len(now.Shares) - 1; last >= len(was.Shares) && !saidDrill {
+			now.Shares[last].Unwarned = next.Head
+		}
+		next.division = next.joined(now)
+		s.families.Purge()
+		return s.commit(next)
+	})
+}
+
+func (d division) kept() (n int) {
+	for _, s := range d.Shares {
+		n += len(s.Kept) + len(s.Overlooked) + len(s.Recalled)
+	}
+	return n
+}
+
+// cutInDoubt is CutAt. Reports whose time is in doubt lie after it.
+func (s *Store) cutInDoubt(ctx context.Context, t time.Time) (uint64, error) {
+	cut, err := s.CutAt(ctx, t)
+	if errors.Is(err, ErrNoClock) {
+		err = nil
+	}
+	return cut, err
+}
+
+// shareAfter leaves to a drill only what was surely saved before its end. To a real operation, or a drill of which the form said nothing,
+// it leaves only what that has counted. follow_calls.go chooses what is kept of that.
+func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, reader Reader) (next share, err error) {
+	if h, err = s.forThisLog(ctx, h, ended.known.Running()); err != nil {
+		return next, err
+	}
+	began, err := s.cutInDoubt(ctx, id.Time())
+	sure, failure := s.cutInDoubt(ctx, id.Time().Add(-h.Drift))
+	if err = errors.Join(err, failure); err != nil {
+		return next, err
+	}
+	next = share{Operation: id, Floor: max(sure, ended.Floor), Began: began, Warning: ended.Warning, Counted: ended.Counted}
+	if wasPlayed := ended.known.Running().Drill && ended.Unwarned < sure; !wasPlayed {
+		if next.Floor, next.Counted, err = s.countedIn(ended, h); err != nil {
+			return next, err
+		}
+	}
+	next.Counted = next.Counted.without(0, next.Floor)
+	return next, s.keepCalls(ctx, ended, &next, h, reader)
+}
+
+// forThisLog returns what holds of a handover if the hubs knew another log, as after a rollback. That is only as much as the two are proven
+// to share. If the operation is purged, all from before its last ranking stays with it too, but for the pleas that the hubs may lack.
+func (s *Store) forThisLog(ctx context.Context, h operation.Handover, ended operation.Operation) (operation.Handover, error) {
+	hash, err := s.Hash(h.Cut)
+	if isOther := errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash; !isOther {
+		return h, err
+	}
+	own := operation.Handover{Drift: h.Drift, Unfetched: h.Unfetched, Closed: h.Closed}
+	for _, mark := range h.Marks {
+		if hash, err := s.Hash(mark.Seq); err == nil && uint32(hash) == uint32(mark.Hash) {
+			own.Sent = max(own.Sent, min(mark.Seq, h.Sent))
+		}
+	}
+	own.Carried = slices.DeleteFunc(slices.Clone(h.Carried), func(seq uint64) bool { return seq > own.Sent })
+	if own.Counted = min(h.Counted, own.Sent); !ended.IsPurged() || h.CountedUntil.IsZero() {
+		return own, nil
+	}
+	ranked, err := s.cutInDoubt(ctx, h.CountedUntil)
+	own.Counted = max(own.Counted, ranked)
+	return own, err
+}
+
+// countedIn returns the last report before any that a real operation has not counted, and the stretches after it that one has.
+func (s *Store) countedIn(ended scope, h operation.Handover) (floor uint64, later stretches, _ error) {
+	later = later.with(0, min(h.Counted, s.Head()))
+	if len(h.Gaps) > 0 {
+		later = later.with(0, h.Cut)
+	}
+	for _, gap := range h.Gaps {
+		later = later.without(gap[0], gap[1])
+	}
+	if len(h.Uncounted) > 0 && s.Carries() {
+		err := s.scanIn(ended, 0, s.Head(), func(saved Saved) error {
+			r := &saved.Report
+			hasCounted := r.CountedElsewhere || !r.LapsesAt.IsZero() && r.LapsesIf == 0
+			if r.CarriedTo(s.Producer()) && h.Uncounted.Has(r.Origin.ID) && !hasCounted {
+				later = later.without(saved.Seq-1, saved.Seq)
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+	for _, earlier := range append(stretches{{0, ended.Floor}}, ended.Counted...) {
+		later = later.with(earlier[0], earlier[1])
+	}
+	if len(later) > 0 && later[0][0] == 0 {
+		floor = later[0][1]
+	}
+	return floor, later, nil
+}
