@@ -1,0 +1,16 @@
+# A drill's calls came back, and purged reports stayed
+
+- **Found by** model testers, on real processes.
+
+| It showed so | Cause | Fix | Test |
+|---|---|---|---|
+| Twilio's log brought a drill's last texts back as real calls | The search for a text saw only the running operation | It sees all. A purged drill had every text of its time | `sms.TestTwiliosLogBringsNoTextOfADrillBack` |
+| After a restore, or on an older disk, a cloudlet gave its whole log to the running operation | Its handover was zero | A restore makes one from the backup. An older disk keeps what the hashes prove | `store.TestWhatASwitchKeepsOfACountedLog` |
+| One report that waited for a revision made all later ones rank again | The floor was the oldest gap | A share also lists the counted stretches beyond its floor | The same |
+| Over 20,000 carried calls undid a purge | The floor was put back | The bound is 400,000 | `store.TestManyCarriedCallsLeaveTheRestBehind` |
+| A site's closing quoted a purged call | Only drills were left out | The closing comes without its quote | `homeward.TestWhatIsLeftOfASitesDecisionAfterASwitch` |
+| An actor's repeated plea at an old release was real | A message with a count was always kept | It is the newest of them, so its time decides | `homeward.TestWhatTheHubsTakeOfADrillFromAnEarlierRelease` |
+| An actor's address stayed in a provisional title | Events were kept by their epoch | A node that leaves a drill keeps none | `homeward.TestANodeThatLeavesADrillLateKeepsNoneOfItsOwnEvents` |
+
+- **Cost:** A cloudlet writes a byte or two for each carried call with every commit. The provisional IDs that an away site gave after a drill lead nowhere.
+- **Not fixed:** A fresh bundle from an away cloudlet brings a purged real operation back.
