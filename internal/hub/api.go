@@ -24,9 +24,7 @@ func (h *hub) apiOptions(ctx context.Context) api.Options {
 	carried := &bundles.Service{Hall: h.minority.Hall(), Router: &h.router, Sign: h.members.SignByEldest}
 	options := api.Options{
 		Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ledger: h.ledger, Gallery: h.gallery, Calls: h.calls, Tokens: tokens,
-		Cluster: func() api.Identity {
-			return api.Identity{ID: h.members.Cluster, Drill: h.ledger.Operation().Drill}
-		},
+		Cluster: func() api.Identity { return api.Identity{ID: h.members.Cluster} },
 		Hubs:  api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
 		Links: func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },
 		Now:   h.clock.Now, Clock: h.watch.State, AcceptClock: h.watch.Accept,

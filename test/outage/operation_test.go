@@ -256,8 +256,8 @@ func (r *rig) startADrillWithoutFar() (heal func()) {
 	heal = cut(r, far)
 	r.without(far)
 	r.kill(r.nodes.Hubs[0])
-	r.must(os.RemoveAll(filepath.Join(r.layout.Dir, "config", "hubs", "h0.witness", "trace")))
 	r.crest("restore", "--empty")
+	r.must(os.RemoveAll(filepath.Join(r.layout.Dir, "config", "hubs", "h0.witness", "trace")))
 	r.nodes.Hubs[0].Revive()
 	r.crest("operation", "start", "spring", "--drill", "--wait", "0s")
 	return heal

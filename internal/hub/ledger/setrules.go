@@ -3,8 +3,10 @@ package ledger
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"time"
 
+	"crest/internal/model/call"
 	"crest/internal/model/district"
 	"crest/internal/model/rules"
 )
@@ -81,18 +83,30 @@ func (l *Ledger) RenewLexicon(at time.Time) (bool, error) {
 // MarkDrill makes a cluster's first operation an exercise, unless it is one or has ended. That reaches back to its start,
 // so it is only for a new cluster, or for a drill of a release without operations. Any other has had real calls.
 func (l *Ledger) MarkDrill(at time.Time) error {
-	const firstWithOperations = 8
 	if now, _ := l.NewestRules(); now.Settings.Drill || len(l.view().operations.list) > 0 {
 		return nil
 	}
-	if n := l.CallEntries(); n > 0 {
-		if last, err := l.CallEntry(n); err != nil || last.Format >= firstWithOperations {
-			slog.Error("the setting `drill` is ignored, since this cluster has had real calls; take it out, and use `crest operation start NAME --drill`")
-			return nil //nolint:nilerr // In doubt they are real.
-		}
+	if l.hasHadRealCalls() {
+		slog.Error("the setting `drill` is ignored, since this cluster has had real calls; take it out, and use `crest operation start NAME --drill`")
+		return nil
 	}
 	_, err := l.SetRules(RulesChange{By: "the settings", At: at, Drill: true})
 	return err
+}
+
+// hasHadRealCalls reports whether the journal has any, and has gone on under a release that would have marked a drill. In doubt it has.
+func (l *Ledger) hasHadRealCalls() bool {
+	const firstWithOperations = 8
+	for n := l.CallEntries(); n > 0; n-- {
+		e, err := l.CallEntry(n)
+		if err == nil && n == l.CallEntries() && e.Format < firstWithOperations {
+			return false
+		}
+		if err != nil || len(e.Quotes) > 0 || slices.ContainsFunc(e.Deliveries, func(d call.Delivery) bool { return len(d.Calls)+len(d.Stubs) > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *memory) decideRules(change RulesChange) (effect, error) {
