@@ -25,9 +25,9 @@ func (h *hub) apiOptions(ctx context.Context) api.Options {
 	options := api.Options{
 		Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ledger: h.ledger, Gallery: h.gallery, Calls: h.calls, Tokens: tokens,
 		Cluster: func() api.Identity { return api.Identity{ID: h.members.Cluster} },
-		Hubs:  api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
-		Links: func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },
-		Now:   h.clock.Now, Clock: h.watch.State, AcceptClock: h.watch.Accept,
+		Hubs:    api.Hubs{Roster: h.members.Roster, Change: h.members.Change},
+		Links:   func() map[string]api.LinkState { return h.router.Links().States(h.ledger.Fleet()) },
+		Now:     h.clock.Now, Clock: h.watch.State, AcceptClock: h.watch.Accept,
 		Withheld: func() error { return cmp.Or(h.recovery.Withheld(), h.operations.Withheld()) }, Operations: h.operations,
 		Unready: h.monitor.Unready(time.Now()), Troubles: h.monitor.Troubles, Failure: h.failures.Shown,
 		Ask: h.asker.Ask, Inquire: h.reports.Page, Album: queries.Albums(), Cloudlets: queries.Cloudlets(),

@@ -79,7 +79,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 	holders := c.holders(u.Cursors)
 	u.decisions, u.texted = c.decisions(holders)
 	c.listClosedUnsent(&u)
-	u.ids.Ceilings = x.ceilings(holders)
+	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true
 	return u
 }
 
@@ -246,6 +246,11 @@ func (u Unfinished) Messages(yield func(*call.CarriedMessage) bool) {
 			}
 		}
 	}
+}
+
+// OfABackup is for an index that may lack what came after it. The cloudlets then send again all that they have.
+func (u *Unfinished) OfABackup() {
+	u.Cursors, u.Stubs, u.Wanted, u.ids.KeepsVersions = nil, nil, nil, false
 }
 
 // LeaveDrills is for a next operation that is real. There, a sender's word that it is no drill adds no urgency.

@@ -1,14 +1,22 @@
 package calls
 
 import (
+	"time"
+
 	"crest/internal/model/call"
 	"crest/internal/model/scene"
 )
+
+// switchKey is there if the journal has gone on at some time from a switch, and from no restore.
+func switchKey(at time.Time) []byte { return key(headTable, milliOf(at)) }
 
 // takeCarried takes in rows of an ended operation, under the IDs and versions that they had there. They may be nil.
 func (s *sorter) takeCarried(carried *call.Carried) {
 	if carried == nil {
 		return
+	}
+	if carried.KeepsVersions {
+		s.put(switchKey(s.head.Restored), []byte{1})
 	}
 	for cloudlet, ceiling := range carried.Ceilings {
 		s.store(key(ceilingsTable, hashOf("ids", cloudlet)), func(c coder) { numbers(c, &ceiling) })

@@ -195,3 +195,24 @@ func TestADrillLeavesAllButItsRealSendersRows(t *testing.T) {
 		t.Errorf("the storm has %+v", rows)
 	}
 }
+
+func TestACarriedRowsVersionIsDoubtedOnlyAfterARestore(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	x := newDraftIndex(db)
+	x.plead(1, 1, "ana", "#1 oak")
+	x.plead(2, 1, "ana", "#1 oak")
+	for _, afterRestore := range []bool{false, true} {
+		next, left := newDraftIndex(db), x.unfinished(Choice{})
+		if afterRestore {
+			left.OfABackup()
+		}
+		for _, e := range left.Journal(noon) {
+			e.Format, e.Restored = call.Format, noon.Add(time.Hour)
+			next.take(e)
+		}
+		if r := next.rows()[0]; r.Version != 2 || (r.Retold != 0) != afterRestore {
+			t.Errorf("after a restore (%t), the row is %+v", afterRestore, r)
+		}
+	}
+}

@@ -221,7 +221,7 @@ func (ed *editor) save(e *edit) {
 		ed.giveID(e, history(false))
 	}
 	ed.noteState(e, renamed)
-	if restored := ed.head.Restored; e.Raised == ed.head.Counts.Version && e.Version > 1 && first.Received.Before(restored) {
+	if restored := ed.head.Restored; e.Raised == ed.head.Counts.Version && e.Version > 1 && first.Received.Before(restored) && ed.get(switchKey(restored)) == nil {
 		e.Retold = uint64(restored.UnixMilli())
 	}
 	ed.triage(e, &heading, history(false))

@@ -143,17 +143,10 @@ func (l *Ledger) NewestRules() (r *rules.Rules, file []byte) {
 	return m.newest().rules, m.newest().file
 }
 
-func (m memory) allEditions() []*edition {
-	if len(m.operations.former) == 0 {
-		return m.editions
-	}
-	return slices.Concat(m.editions[:1], m.operations.former, m.editions[1:])
-}
-
-// RulesVersions returns every version of the rules that a cloudlet may hold, oldest first.
+// RulesVersions returns every version of the rules, oldest first.
 func (l *Ledger) RulesVersions() []*rules.Rules {
 	var versions []*rules.Rules
-	for _, e := range l.view().allEditions() {
+	for _, e := range l.view().editions {
 		versions = append(versions, e.rules)
 	}
 	return versions
@@ -161,7 +154,7 @@ func (l *Ledger) RulesVersions() []*rules.Rules {
 
 // Version is r.Version(), worked out only once for rules that the ledger gave.
 func (l *Ledger) Version(r *rules.Rules) string {
-	for _, e := range slices.Backward(l.view().allEditions()) {
+	for _, e := range slices.Backward(l.view().editions) {
 		if e.rules == r {
 			return e.version()
 		}

@@ -60,12 +60,17 @@ type beganFact struct {
 	Used  ranking.Incarnation `json:"used"`
 	// Places are the rulings that add to the gazetteer.
 	Places []rules.Ruling `json:"places,omitempty"`
-	// PlacesBefore are the same under their old numbers and epochs, which the names of the cloudlets' vocabularies depend on.
-	PlacesBefore []rules.Ruling `json:"places_before,omitempty"`
+	// Former, unless nil, has the next operation keep the versions of the rules that cloudlets may still read by.
+	Former *formerRules `json:"former,omitempty"`
 	// AfterRestore means that the operation had begun before, in a history that was lost.
 	AfterRestore bool `json:"after_restore,omitempty"`
 	// Events are those that it had there. They do not outlast it.
 	Events step.Remembered `json:"events,omitzero"`
+}
+
+// formerRules has the Places under their old numbers and epochs, which the names of the cloudlets' vocabularies depend on.
+type formerRules struct {
+	Places []rules.Ruling `json:"places,omitempty"`
 }
 
 // operationsFact records a purge, or how far some nodes have come.
@@ -82,8 +87,6 @@ type operationMemory struct {
 	used ranking.Incarnation
 	// began has each beganFact, with its number.
 	began []keptFact[*beganFact]
-	// former are the last versions of the rules in earlier operations, as far as they say how a report is read. Cloudlets may still hold them.
-	former []*edition
 	// progress is replaced, never changed.
 	progress map[string]operation.Progress
 }
@@ -213,7 +216,7 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		f.Handovers = m.handovers(b)
 	}
 	if !b.isOfAnEarlierRelease() {
-		f.PlacesBefore = mapRulingsOf(m.newest().rules)
+		f.Former = &formerRules{mapRulingsOf(m.newest().rules)}
 	}
 	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
 	if f.AfterRestore && m.reborn {
@@ -349,30 +352,36 @@ func (m *memory) absorbBeginning(f *beganFact) {
 	o := &m.operations
 	o.list, o.held, o.used = o.list.Join(f.Operations), f.Operations.Running().ID, f.Used
 	o.began = append(slices.Clip(o.began), keptFact[*beganFact]{m.facts, f})
-	o.keepFormer(m.editions, f.PlacesBefore)
 	last := m.newest()
 	r := *last.rules
 	r.Settings.Drill, r.Rulings, r.Carried, r.Moving = f.Operations.Running().Drill, f.Places, nil, nil
-	m.editions, m.headEdition, m.rulings = []*edition{m.editions[0], newEdition(&r, 0, last.file)}, 1, nil
+	m.editions = slices.Concat(m.editions[:1], f.Former.of(m.editions), []*edition{newEdition(&r, 0, last.file)})
+	m.headEdition, m.rulings = len(m.editions)-1, nil
 	m.reborn, m.remembered, m.lostLatest = m.reborn && f.AfterRestore, f.Events, nil
 	if began := o.held.Time(); began.After(m.rebornAt) { // Those who follow the calls start again, as after a restore.
 		m.rebornAt = began
 	}
 }
 
-// keepFormer takes an ended operation's editions. Its rulings are gone, so each is kept as it is, and with the places that had been added when the next came.
-func (o *operationMemory) keepFormer(editions []*edition, places []rules.Ruling) {
+// of returns the last of an ended operation's editions, in force in no epoch. Its rulings are gone,
+// so each comes as it is, and with the places that had been added when the next came.
+func (f *formerRules) of(editions []*edition) (former []*edition) {
 	const mostFormer = 32
-	o.former = slices.Clip(o.former)
+	if f == nil {
+		return nil
+	}
 	editions = slices.DeleteFunc(slices.Clone(editions), func(e *edition) bool { return e.onlySites })
 	for i, e := range editions {
 		ruled := *e.rules
-		ruled.Rulings = slices.DeleteFunc(slices.Clone(places), func(r rules.Ruling) bool { return i+1 < len(editions) && r.FromEpoch > editions[i+1].from })
-		if o.former = append(o.former, e); len(ruled.Rulings) > 0 {
-			o.former = append(o.former, newEdition(&ruled, 0, nil))
+		ruled.Rulings = slices.DeleteFunc(slices.Clone(f.Places), func(r rules.Ruling) bool { return i+1 < len(editions) && r.FromEpoch > editions[i+1].from })
+		if i > 0 {
+			former = append(former, newEdition(e.rules, 0, nil))
+		}
+		if len(ruled.Rulings) > 0 {
+			former = append(former, newEdition(&ruled, 0, nil))
 		}
 	}
-	o.former = slices.Clone(o.former[max(len(o.former)-mostFormer, 0):])
+	return former[max(len(former)-mostFormer, 0):]
 }
 
 // markFirstStep has an operation's first step say what it starts from.

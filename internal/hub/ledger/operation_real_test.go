@@ -74,7 +74,11 @@ func TestTheNextOperationKnowsTheGazetteersThatCloudletsMayHold(t *testing.T) {
 	orFail(t, err)
 	load("Pelican Bridge")
 	load("Egret Pier")
-	versions := switched(t, l, dir, ledger.Beginning{Operation: storm}).RulesVersions()
+	l = switched(t, l, dir, ledger.Beginning{Operation: storm})
+	versions := l.RulesVersions()
+	if l.RulesFor(lt.Epoch) != versions[len(versions)-1] {
+		t.Error("a former version is in force")
+	}
 	for i, version := range held {
 		if !slices.ContainsFunc(versions, func(r *rules.Rules) bool { return r.Vocabulary().Version == version }) {
 			t.Errorf("gazetteer %d is forgotten", i+1)

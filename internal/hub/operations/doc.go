@@ -20,8 +20,7 @@
 // journal in memory, and refuse the switch if any row would change. A decision that overtakes it has it worked out anew. Texts that crest could not read count as
 // calls here. Possible pleas always go along, also through a drill. Incidents do not. A closed call that its cloudlet has yet to
 // send is left out when it comes, in any later operation. If its caller has written since, unheard, it comes again, open.
-// cloudlet/store/follow_calls.go lists what else a cloudlet keeps. Each author's first decision on a carried row with several messages
-// gets 409, once at each hub.
+// cloudlet/store/follow_calls.go lists what else a cloudlet keeps.
 //
 // Before a drill, the hubs ask every cloudlet that they have ever counted. They refuse while one does not answer or a call is
 // open, since real people would be taken for actors. Such a cloudlet must return, or be retired. A report that a cloudlet saves

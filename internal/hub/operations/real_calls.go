@@ -144,7 +144,7 @@ func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 		h.Drift = b.Operation.Drift
 		b.Handovers[id] = h
 	}
-	if left.Cursors, left.Stubs, left.Wanted = nil, nil, nil; !b.Operation.Drill {
+	if left.OfABackup(); !b.Operation.Drill {
 		left.LeaveDrills()
 	}
 	if !slices.ContainsFunc(list[i:], operation.Operation.IsPurged) {

@@ -9,6 +9,8 @@ import (
 type Carried struct {
 	// Messages are in the order of their arrival. None bears on a row of another entry.
 	Messages []CarriedMessage `json:"messages,omitempty"`
+	// KeepsVersions means that no history has been lost, so that a version which was read before the switch still holds.
+	KeepsVersions bool `json:"keeps_versions,omitempty"`
 	// Ceilings gives, by cloudlet, a seq that is in no ID so far, and neither is any higher one.
 	Ceilings map[string]uint64 `json:"ceilings,omitempty"`
 	// Taken has the hashes of IDs that stay behind, and that a cloudlet's next messages might have got.
