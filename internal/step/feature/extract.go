@@ -98,7 +98,7 @@ func (r *reading) take(rep *report.Report, where Where) (text string, inText int
 	site := where.Site
 	r.tokens, r.tags = r.tokens[:0], r.tags[:0]
 	box, inBox := cutPosition(rep.Place, maxTagBytes, coarsestM, site, position.Parse)
-	text, written = cutPosition(unmangled(rep.Text), maxTextBytes, coarsestM, site, position.Find)
+	text, written = cutPosition(withoutAnsweringNo(unmangled(rep.Text)), maxTextBytes, coarsestM, site, position.Find)
 	r.addText(text)
 	r.typed = text
 	r.glossed = r.putInEnglish(0, text, r.addText)
