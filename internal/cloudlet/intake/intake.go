@@ -177,7 +177,14 @@ func (h *handler) accept(from newcomer.Sender, r *report.Report) error {
 // checkCorrection refuses one that names another sender's report by its seq. An id or an origin
 // can name only the sender's own, and the store looks it up. So it does with a seq
 // that it cannot confirm while it holds reports, or whose operation has ended.
+//
+// Anyone may send as the crowd, and guess an origin. So only a form's id, which is a secret, names a report of the crowd's.
 func (h *handler) checkCorrection(r *report.Report) error {
+	if r.Reporter == crowd && r.CorrectsID != "" {
+		r.Corrects, r.CorrectsOrigin = 0, report.OriginID{}
+	} else if r.Reporter == crowd && !r.CorrectsOrigin.IsZero() {
+		return refusal{http.StatusForbidden, fmt.Sprintf("%q is no one sender, so nothing was saved; give the report's id as corrects_id", crowd)}
+	}
 	if r.Corrects == 0 || r.CorrectsID != "" || !r.CorrectsOrigin.IsZero() {
 		return nil
 	}
