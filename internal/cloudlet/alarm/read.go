@@ -65,9 +65,24 @@ func (r reader) read(saved store.Saved) *reading {
 	if r.Rules.Settings.Drill && saved.Report.SaysNoDrill() {
 		vote.Danger, vote.Plight.Signs = true, vote.Plight.Signs|plight.NoDrill
 	}
-	vote.Danger = vote.Danger && !saved.Report.Withdraws
+	if vote.Danger = vote.Danger && !saved.Report.Withdraws; vote.Danger {
+		vote.Plight.Signs |= r.signsIn(saved.Report.Remarks)
+	}
 	return &reading{saved, vote.Features, !heard && saved.Report.Reporter != report.Crowd} // that name is many strangers'
 
+}
+
+// signsIn weighs an imported call's other cells, so that it is as grave in whichever column that was typed.
+func (r reader) signsIn(remarks string) (signs plight.Signs) {
+	for _, words := range report.WordsOfRemarks(remarks) {
+		if words == "" {
+			continue
+		}
+		if read := r.Extractor.Extract(&report.Report{Text: words}, nil); read.Danger {
+			signs |= read.Plight.Signs
+		}
+	}
+	return signs
 }
 
 // callWith is call, with all of a word.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -52,16 +53,37 @@ func (h *handler) find(line []byte) report.Outcome {
 	if answer.Namesake = asked.Marks.Contradict(saved.Report.Marks); err == nil && (answer.Namesake || !sameWords) {
 		answer.Status, answer.Copy = http.StatusConflict, asked.IsCopyOf(&saved.Report)
 	}
-	isTheRow, hasOtherCells := answer.Status == http.StatusOK || answer.Copy, saved.Report.Row != 0 && saved.Report.Row != asked.Row
-	if isTheRow && hasOtherCells && asked.HasRemarksBeyond(&saved.Report) {
-		versions, err := h.Store.Versions(saved)
-		if err != nil {
+	if isTheRow := answer.Status == http.StatusOK || answer.Copy; isTheRow && asked.Remarks != "" && saved.Report.Row != 0 {
+		if err := h.compareNotes(&asked, &saved, &answer); err != nil {
 			return h.finding(0, err)
 		}
-		hasThem := func(v store.Saved) bool { return !asked.HasRemarksBeyond(&v.Report) }
-		answer.Unnoted = !versions[len(versions)-1].Report.Withdraws && !slices.ContainsFunc(versions, hasThem)
 	}
 	return answer
+}
+
+// compareNotes says whether a saved row has an asked one's notes. Notes that it once had may be back, or be those of an older file.
+// Nothing tells which, so they count as new only if that is the safe side.
+func (h *handler) compareNotes(asked *report.Report, saved *store.Saved, answer *report.Outcome) error {
+	reader := h.currentReader()
+	isAsSaved := saved.Report.Row == asked.Row || !asked.HasRemarksBeyond(&saved.Report)
+	if isAsSaved && (saved.Report.Reporter == "" || !reader.getsARow(&saved.Report)) { // Only a call's notes are ever replaced.
+		return nil
+	}
+	versions, err := h.Store.Versions(*saved)
+	if err != nil || versions[len(versions)-1].Report.Withdraws {
+		return err
+	}
+	versions = slices.DeleteFunc(versions, func(v store.Saved) bool { return v.Report.Remarks == "" })
+	hasThem := func(v store.Saved) bool { return v.Seq == saved.Seq && isAsSaved || !asked.HasRemarksBeyond(&v.Report) }
+	if answer.Unnoted = !isAsSaved && !slices.ContainsFunc(versions, hasThem); answer.Unnoted || len(versions) == 0 || hasThem(versions[len(versions)-1]) {
+		return nil
+	}
+	answer.NotedOver = len(versions)
+	for remark := range strings.SplitSeq(asked.Remarks, "; ") {
+		isReplaced := (&report.Report{Remarks: remark}).HasRemarksBeyond(&versions[len(versions)-1].Report)
+		answer.Unnoted = answer.Unnoted || isReplaced && reader.Extract(&report.Report{Text: report.WordsOfRemarks(remark)[0]}, nil).Danger
+	}
+	return nil
 }
 
 func (h *handler) finding(seq uint64, err error) report.Outcome {

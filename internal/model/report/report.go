@@ -192,4 +192,6 @@ type Outcome struct {
 	Unmarked bool `json:"unmarked,omitempty"`
 	// Unnoted is set there if the saved report stands, and none of its versions has all the asked report's Remarks.
 	Unnoted bool `json:"unnoted,omitempty"`
+	// NotedOver counts its versions if one has them, and later Remarks have replaced those. It is Unnoted all the same if one that was replaced tells of danger.
+	NotedOver int `json:"noted_over,omitempty"`
 }

@@ -329,6 +329,9 @@ func (s *sender) skips(in *inquiry) bool {
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	}
+	if in.noted != nil && in.noted.answer.NotedOver > 0 {
+		s.progress.caution(in.At, "the call had this note before, and keeps the one that has replaced it, as this file may be the older: word the note otherwise if it is true again")
+	}
 	q := in.questions[i]
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
 	s.used[q.to] = true

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -44,7 +45,11 @@ func (s *sender) noteUndoesAllClear(in *inquiry) bool {
 
 // addNotes makes a saved row a correction of itself.
 func (in *inquiry) addNotes() {
-	in.CorrectsID, in.ID, in.restores = in.noted.ID, withSuffix(in.ID, digestOf([]byte(in.Remarks))), true
+	notes := []byte(in.Remarks)
+	if versions := in.noted.answer.NotedOver; versions > 0 { // An earlier version may have the id that they alone give.
+		notes = fmt.Append(notes, "\n", versions)
+	}
+	in.CorrectsID, in.ID, in.restores = in.noted.ID, withSuffix(in.ID, digestOf(notes)), true
 	in.to = in.noted.to
 	in.askAt(in.to)
 	in.asked(in.to).answer.Producer = in.noted.answer.Producer

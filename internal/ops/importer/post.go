@@ -61,6 +61,9 @@ type outcome struct {
 	Warnings []string `json:"warnings"`
 }
 
+// lacksRoom says nothing of other reports, since a low disk still takes texts, and a full one calls.
+func (o outcome) lacksRoom() bool { return o.Status == http.StatusInsufficientStorage }
+
 // post returns a final outcome for each report.
 func (r request) post(ctx context.Context, client *http.Client, patience time.Duration, waiting func(error)) (outcomes []outcome, err error) {
 	err = persist(ctx, patience, waiting, func() error {
@@ -120,7 +123,7 @@ func (r request) outcomes(status int, answer []byte) ([]outcome, error) {
 		if json.Unmarshal(line, &outcome) != nil {
 			break
 		}
-		if outcome.Status == http.StatusTooManyRequests && outcome.Error != "" {
+		if isOfThisReport := outcome.Status == http.StatusTooManyRequests || outcome.lacksRoom() && (status == http.StatusOK || !r.isBatch()); isOfThisReport && outcome.Error != "" {
 			outcomes = append(outcomes, outcome)
 			continue
 		}

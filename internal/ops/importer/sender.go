@@ -128,6 +128,11 @@ func (s *sender) send(ctx context.Context, to int, items []*item) {
 			continue
 		}
 		outcomes, err := s.post(ctx, cloudlet, r)
+		if !r.isBatch() && err == nil && outcomes[0].lacksRoom() && cannotWait(items) {
+			if outcomes, err = s.post(ctx, cloudlet, withoutPhotos(cloudlet, items[0])); err == nil && outcomes[0].Status < http.StatusBadRequest {
+				outcomes[0].Status, outcomes[0].Error = http.StatusRequestEntityTooLarge, "the row is saved without its photos, for which the cloudlet's disk has no room"
+			}
+		}
 		unsent := 0
 		if i := slices.IndexFunc(outcomes, func(o outcome) bool { return o.Status == http.StatusTooManyRequests }); i >= 0 {
 			unsent, err = i, errLimited
@@ -139,6 +144,18 @@ func (s *sender) send(ctx context.Context, to int, items []*item) {
 		items = items[len(outcomes):]
 	}
 	s.progress.add(Counts{Unsent: len(items)})
+}
+
+// cannotWait reports whether the first of some rows is a call, or would be overtaken by another of its sender's.
+func cannotWait(items []*item) bool {
+	first := items[0]
+	return sense(&first.Report).Travels() || first.Reporter != "" && slices.ContainsFunc(items[1:], func(it *item) bool { return it.Reporter == first.Reporter })
+}
+
+func withoutPhotos(to Cloudlet, it *item) request {
+	r := newBatch(to, batchPath)
+	r.add(it.json())
+	return r
 }
 
 func (s *sender) post(ctx context.Context, to Cloudlet, r request) ([]outcome, error) {
@@ -187,6 +204,9 @@ func (s *sender) count(items []*item, outcomes []outcome) {
 			s.progress.bad(items[i].At, errors.New("the row was imported before, with other photos or none: give it a new id or text to save it again"))
 		case http.StatusTooManyRequests:
 			counts.Unsent++
+		case http.StatusInsufficientStorage:
+			counts.Unsent++
+			s.progress.caution(items[i].At, "the row is not sent, as the cloudlet's disk has no room for it: free some, and import the file again")
 		default:
 			s.progress.bad(items[i].At, errors.New(outcome.Error))
 		}
