@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -34,10 +35,13 @@ func (h *handler) earlierCodeOf(saved *store.Saved) string {
 	return fmt.Sprintf("%d-%s-%s", saved.Seq, letters[:5], letters[5:10])
 }
 
+// codeParts puts back the dashes, which a person may leave out.
+var codeParts = regexp.MustCompile(`^(\d+)(.{5})(.{5})$`)
+
 // savedUnder returns the report whose code someone has typed, or store.ErrNotFound.
 // While the log waits for its mirror, which may have that report, the error is store.ErrPaused instead.
 func (h *handler) savedUnder(typed string) (store.Saved, error) {
-	code := strings.Join(strings.FieldsFunc(asTypable(typed), func(c rune) bool { return c == ' ' || c == '-' }), "-")
+	code := codeParts.ReplaceAllString(strings.NewReplacer(" ", "", "-", "").Replace(asTypable(typed)), "$1-$2-$3")
 	var given uint64
 	if _, err := fmt.Sscanf(code, "%d-", &given); err != nil || h.Replies == nil {
 		return store.Saved{}, store.ErrNotFound

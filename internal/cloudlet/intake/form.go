@@ -108,7 +108,7 @@ func (h *handler) again(f *filled, err error) (int, page.Form) {
 // submit answers with a receipt, or with the form again and its text kept.
 func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, page.Page) {
 	// A crew that was sent to the station would miss the house.
-	if f.Here && h.hasAddress(f.Where) {
+	if f.Here && h.placingOf(new(f.words())).Elsewhere {
 		f.Here = false
 		f.note(page.AddressNotHere)
 	}
@@ -169,7 +169,11 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	}
 	if err == nil && past.versions > 0 && (!past.says(words) && !completes || f.changesPerson(reporter)) {
 		var seen sight
-		if seen, err = h.sightOf(&f.Fields, &past); err == nil && !seen.allows(&words) {
+		seen, err = h.sightOf(&f.Fields, &past)
+		if yes, isOne := seen.yesAfterNo(words, saved); isOne && f.Version > 0 && !f.changesPerson(reporter) {
+			words = yes
+			f.setWords(&yes)
+		} else if err == nil && !seen.allows(&words) {
 			err = store.ErrConflict
 		}
 	}

@@ -102,10 +102,23 @@ type sight struct {
 	photos []store.Digest
 	// missedWithdrawal means that the report has been taken back since, and sent anew.
 	missedWithdrawal bool
+	// missedTick means that a version before the newest has said that a life is in danger.
+	missedTick bool
 }
 
 func (s *sight) allows(words *report.Report) bool {
 	return s.words || words.Withdraws && !s.missedWithdrawal
+}
+
+// yesAfterNo returns what to save for a sender who has answered no to the question on danger, gone back, and answered yes. Either
+// answer may have added a place. A yes that was saved before is only a reload.
+func (s *sight) yesAfterNo(words, saved report.Report) (_ report.Report, isOne bool) {
+	isOne = words.Danger && saved.NoDanger && !s.missedTick && !s.missedWithdrawal
+	saved.Danger, saved.NoDanger = true, false
+	if isPartOf(words, saved) {
+		return saved, isOne
+	}
+	return words, isOne && isPartOf(saved, words)
 }
 
 func (h *handler) sightOf(f *page.Fields, past *history) (sight, error) {
@@ -120,6 +133,7 @@ func (h *handler) sightOf(f *page.Fields, past *history) (sight, error) {
 		}
 		seen.words = seen.words && past.says(wordsOf(earlier.Report))
 		seen.missedWithdrawal = seen.missedWithdrawal || earlier.Report.Withdraws
+		seen.missedTick = seen.missedTick || earlier.Report.Danger
 		seen.photos = slices.DeleteFunc(seen.photos, func(photo store.Digest) bool { return !slices.Contains(photos, photo) })
 	}
 	return seen, nil

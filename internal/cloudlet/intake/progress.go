@@ -58,6 +58,7 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 			newest = &versions[i]
 		}
 		p.IsCall = p.IsCall || !r.Withdraws && reader.getsARow(r)
+		p.IsPossiblePlea = p.IsPossiblePlea || !p.IsCall && reader.Extract(r, reader.where.Site).PleaChance > 0
 	}
 	status := h.Replies.StatusOf(newest.Report.Origin.ID, origins)
 	if p.IsCall && !status.Left && h.Replies.HasLeft(newest.Seq) {
@@ -127,7 +128,7 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 	reports, err := h.reportsToCheck(r, &f)
 	for i := range reports {
 		p, readErr := h.progressOf(&reports[i])
-		if err = errors.Join(err, readErr); p.IsCall || f.code != "" && readErr == nil {
+		if err = errors.Join(err, readErr); p.MayGetAnAnswer() || f.code != "" && readErr == nil {
 			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p, Words: h.wordsToShow(&f, &reports[i]), Form: f.toCorrect(&reports[i].Report)})
 		}
 	}

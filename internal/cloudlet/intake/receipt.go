@@ -69,15 +69,14 @@ func (h *handler) remarksOnPin(sent *report.Report) remarks {
 // lists may be a room or a car, and does not do.
 func (h *handler) isPlaced(r *report.Report) bool {
 	reader := h.currentReader()
-	read := reader.Extract(r, reader.where.Site)
-	findable := slices.ContainsFunc(read.Phrases, func(p *feature.Phrase) bool { return p.Address || p.Listed })
-	return reader.Placing(r, reader.where).Placed && (r.Here || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
+	read, placing := reader.Extract(r, reader.where.Site), h.placingOf(r)
+	findable := placing.Address || slices.ContainsFunc(read.Phrases, func(p *feature.Phrase) bool { return p.Listed })
+	return placing.Placed && (r.Here && !placing.Elsewhere || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
 }
 
-// hasAddress reports whether a typed place has a house's number and street.
-func (h *handler) hasAddress(place string) bool {
+func (h *handler) placingOf(r *report.Report) feature.Placing {
 	reader := h.currentReader()
-	return place != "" && slices.ContainsFunc(reader.Extract(&report.Report{Place: place}, reader.where.Site).Phrases, func(p *feature.Phrase) bool { return p.Address })
+	return reader.Placing(r, reader.where)
 }
 
 // placesAlike reports whether two reports are put at the same place.

@@ -10,6 +10,8 @@ import (
 // Progress is what has become of a report. The rest means nothing unless it IsCall.
 type Progress struct {
 	IsCall bool `json:"call"`
+	// IsPossiblePlea means that commanders list it, and can answer it, even if it is no call.
+	IsPossiblePlea bool `json:"-"`
 	// Left means that the hubs have it, and Seen that a commander has acted on it.
 	Left bool `json:"left"`
 	Seen bool `json:"seen"`
@@ -21,6 +23,9 @@ type Progress struct {
 	// Code lets its sender ask again.
 	Code string `json:"-"`
 }
+
+// MayGetAnAnswer reports whether its sender needs the Code.
+func (p Progress) MayGetAnAnswer() bool { return p.IsCall || p.IsPossiblePlea }
 
 // Answer is a commander's words for the sender.
 type Answer struct {

@@ -13,7 +13,7 @@ import (
 // A report may say where in many ways. The first of these that it has is its place:
 //
 //  1. a position that is written in the place box or the text
-//  2. "here" as the sender chose it
+//  2. "here" as the sender chose it, unless they type another place (typed_address.go)
 //  3. the phone's pin, if that is good and can be the scene
 //  4. a listed place that it names
 //  5. where its photo was taken, or a pin that had to be mended
@@ -85,14 +85,20 @@ func (w Where) spotOf(pin *report.Location, named *geo.Point) spot {
 type Placing struct {
 	// Placed is false if nothing says where the event is. A name that is not listed will do.
 	Placed bool
+	// Address means that it has what may be a house's address, and Elsewhere that "here" yields to what it types.
+	Address, Elsewhere bool
 	// Doubt is what was wrong with a position in the report, which is saved all the same.
 	Doubt position.Doubt
 }
 
 // Placing reads a report for its receipt.
 func (e *Extractor) Placing(rep *report.Report, where Where) (p Placing) {
+	if rep.Withdraws { // It says nothing, and is not read.
+		return p
+	}
 	e.readOrRaise(rep, where, func(r *reading, f Features) {
-		p = Placing{f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || rep.Here, r.doubt}
+		p = Placing{Address: r.typesAddress(&f), Elsewhere: where.Site != nil && r.typesAnotherPlace(&f, *where.Site), Doubt: r.doubt}
+		p.Placed = f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || p.Address || rep.Here && !p.Elsewhere
 	})
 	return p
 }
@@ -135,7 +141,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	switch {
 	case typed.usable() && !written.View && (!good || !typed.yieldsTo(pin)):
 		f.mean(typed)
-	case rep.Here && sendersSite != nil:
+	case rep.Here && sendersSite != nil && !r.typesAnotherPlace(f, *sendersSite):
 		f.mean(spot{at: *sendersSite, precisionM: defaultAccuracyM})
 	case good && !named.usable() && !pin.yieldsTo(photo):
 		f.place(Pin, pin)

@@ -1,0 +1,47 @@
+package feature
+
+import (
+	"testing"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
+	reader, site := ExtractorOf(rules.Default().Vocabulary()), geo.FromDegrees(29.9, -90.1)
+	check := func(r report.Report, isHere, isAddress bool) {
+		r.Here = true
+		read, placing := reader.Extract(&r, &site), reader.Placing(&r, Where{Site: &site})
+		if got := read.Source == Pin && read.Place == site; got != isHere || placing.Elsewhere == isHere || placing.Address != isAddress {
+			t.Errorf("%q in %q is at the station (%t), with %+v", r.Text, r.Place, got, placing)
+		}
+	}
+	for _, address := range []string{
+		"12 Elm Street", "Ri Lamarre nimewo 7", "Delmas 33 #12", "12/3 Nguyễn Trãi", "300/9 Điện Biên Phủ", "số 12 Hùng Vương", "Insurgentes 12", "Hauptstraße 12", "Kruisweg 7b",
+	} {
+		check(report.Report{Text: "We are trapped", Place: address}, false, true)
+		check(report.Report{Text: "I am right here. My father is trapped at " + address}, false, true)
+	}
+	for _, box := range []string{"Elm Street", "Ri Lamarre", "the blue house behind Thibault bakery"} {
+		check(report.Report{Text: "We are trapped", Place: box}, false, false)
+	}
+	for _, box := range []string{"", "here", "gym", "room 4", "second floor", "the cafeteria", "cot 12", "back door", "parking lot", "Ibis Elementary School", "baño", "3rd floor bathroom"} {
+		check(report.Report{Text: "A man is not breathing", Place: box}, true, false)
+	}
+	for _, text := range []string{"Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
+		check(report.Report{Text: text}, true, false)
+	}
+}
+
+func TestANoThatAnswersAQuestionNegatesNothing(t *testing.T) {
+	reader := ExtractorOf(rules.Default().Vocabulary())
+	for text, isCall := range map[string]bool{
+		"No, I'm safe": false, "No I am safe": false, "no we are safe": false, "Nope. We are fine": false, "No, she is safe now": false,
+		"No, we are trapped": true, "No I can't breathe": true, "no, he is not breathing": true, "No, we are not safe, the water is at our necks": true,
+	} {
+		if read := reader.Extract(&report.Report{Text: text}, nil); read.Danger != isCall {
+			t.Errorf("%q is a call: %t", text, read.Danger)
+		}
+	}
+}
