@@ -483,8 +483,12 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	}
 	u.countSafely(task, func() {
 		answer := u.responder.Answer(task, window, hash)
+		copied := u.responder.Copy(task, answer, -u.until(task))
+		if copied != nil {
+			conn.Stagger()
+		}
 		send(conn, answer, task.Urgent)
-		if copied := u.responder.Copy(task, answer, -u.until(task)); copied != nil {
+		if copied != nil {
 			conn.RepeatIfLate()
 			conn.CopyToSuccessor(copied, task.Fetch != nil) // Most cloudlets that send votes have few.
 			u.responder.NoteSuccessor(conn.HasSuccessor())

@@ -33,6 +33,7 @@
 // In rain, the hub measures the line and slows to its real rate. Every cloudlet needs the catalog of known events before the
 // epoch ends: about 5 KB at first, or 15 KB with 64 districts. With `hub_line`, the hub starts early enough. The hub also tells
 // each cloudlet how long the whole fleet's acknowledgements take on that line, so that none repeats its answer too soon.
+// By the same time, each scatters its answer at the cut and that answer's spare pieces at random, so that no burst overflows the line's queue.
 //
 // Hubs that are 50 ms apart or more are taken to reach each other over that line too. The leader then shares it like this:
 //
@@ -55,7 +56,7 @@
 // The leader also names its successor: the first other hub, by ID, that has caught up. Followers stand for election in that
 // order. Before each cut, the leader tells the successor what it has asked each cloudlet. At the cut, each cloudlet sends the
 // successor four signs of life, of which two are copies of its answer unless that is a long push. Two more copies follow if the
-// leader has acknowledged nothing within 1.5 s. A large fleet also repeats a short answer once to the leader (repeat.go).
+// leader has acknowledged nothing within 1.5 s. A large fleet also repeats a short answer twice to the leader (repeat.go).
 //
 // If a copy is missing, or another hub is elected, the ranking takes one more round trip.
 //

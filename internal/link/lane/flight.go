@@ -11,6 +11,8 @@ const (
 	spareSpan = 60 * time.Millisecond
 	// On a crowded line they wait up to sparePause, so that the others' needed pieces get ahead of them.
 	sparePause = 400 * time.Millisecond
+	// A large fleet's pieces are spread by its Crowd.Fleet, but by no more than mostSpread, since the ranking waits for them.
+	mostSpread = 500 * time.Millisecond
 	// What defeats a code is most likely a fade, which may not be over. So an urgent
 	// segment's first retry is repeated retryGap apart, for about retryBytes.
 	retryGap   = 250 * time.Millisecond
@@ -40,9 +42,9 @@ type flight struct {
 	pause time.Duration
 }
 
-// encode has the segment sent under a code.
-func (f *flight) encode(now time.Time, c code) {
-	f.pieces, f.needed, f.dueAt, f.gap = c.split(f.whole), c.need, now, spareSpan/time.Duration(c.spare)
+// encode has the segment sent under a code, with its spare pieces over a span of time.
+func (f *flight) encode(now time.Time, c code, span time.Duration) {
+	f.pieces, f.needed, f.dueAt, f.gap = c.split(f.whole), c.need, now, span/time.Duration(c.spare)
 }
 
 // send has the segment sent so many times, or until it is acknowledged. It goes

@@ -76,6 +76,11 @@ func New(o Options) *Lane {
 // goes in pieces of which some may be lost, and what it waits behind is repeated.
 func (l *Lane) Queue(msg []byte, urgent bool) error { return l.out.queue(msg, urgent) }
 
+// Stagger holds the next message back for a random moment, because the whole of a large fleet sends one now.
+func (l *Lane) Stagger(now time.Time) {
+	l.out.heldUntil = now.Add(upTo(l.out.spread(l.out.Line.Crowd(now)) / 2))
+}
+
 // Poke has a packet sent, if only an empty one.
 func (l *Lane) Poke() { l.poked = true }
 

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -69,6 +70,7 @@ type sender struct {
 	probeAt   time.Time
 	timeouts  int
 	idleAt    time.Time // when the link will have carried what was sent
+	heldUntil time.Time // no piece leaves before
 }
 
 func (s *sender) queue(msg []byte, urgent bool) error {
@@ -206,10 +208,11 @@ func (s *sender) cut(now time.Time, size int) *flight {
 			earlier.back(now, crowd.Queue > 0)
 		}
 		if crowd.Waited {
-			f.encode(now, wholeFirst)
+			f.encode(now, wholeFirst, spareSpan)
 		} else {
-			f.encode(now, s.choose(size))
-			f.pause = s.sparesWait(crowd)
+			spread := s.spread(crowd)
+			f.encode(now, s.choose(size), max(spareSpan, spread/2))
+			f.pause = max(min(crowd.Queue, sparePause), upTo(spread))
 		}
 	} else {
 		f.send(now, 1, size)
@@ -224,16 +227,30 @@ func (s *sender) cut(now time.Time, size int) *flight {
 	return f
 }
 
-// sparesWait lets the others' needed pieces cross the shared lines first. The whole fleet waits for a distant link, so that waits for no fleet.
-func (s *sender) sparesWait(crowd Crowd) time.Duration {
+// spread returns the time over which a fleet that answers at one moment scatters its packets. If all chose the same pause, they would
+// reach the hub's line in bursts that its queue cannot hold. The whole fleet waits for a distant link, so that waits for no fleet.
+func (s *sender) spread(crowd Crowd) time.Duration {
 	if s.path.least < distantFrom {
-		return min(max(crowd.Queue, crowd.Fleet), sparePause)
+		return min(crowd.Fleet, mostSpread)
 	}
-	return min(crowd.Queue, sparePause)
+	return 0
+}
+
+// upTo returns a random time that is shorter than most, or zero.
+func upTo(most time.Duration) time.Duration {
+	if most <= 0 {
+		return 0
+	}
+	return rand.N(most)
 }
 
 // paceAt lets one coded segment wait in the link's queue, and no more.
-func (s *sender) paceAt() time.Time { return s.idleAt.Add(-s.airtime(maxCoded)) }
+func (s *sender) paceAt() time.Time {
+	if at := s.idleAt.Add(-s.airtime(maxCoded)); at.After(s.heldUntil) {
+		return at
+	}
+	return s.heldUntil
+}
 
 func (s *sender) airtime(size int) time.Duration {
 	return time.Duration(float64(size+s.Overhead) / s.BytesPerSecond * float64(time.Second))
