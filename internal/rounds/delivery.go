@@ -27,6 +27,8 @@ type delivery struct {
 	// from is the slot that the update starts from. The other one takes the result.
 	from int
 	base base
+	// ofSetUp means that the base is in no slot, but in the cloudlet's settings.
+	ofSetUp bool
 	// sent counts the update's bytes so far, and done is true once that is all of them.
 	sent int
 	done bool
@@ -73,7 +75,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 		if link.keeps(target) || !target.ready() {
 			return nil
 		}
-		link.startDelivery(target)
+		link.startDelivery(target, c.vocabularies.named)
 	}
 	flying := 0
 	for _, parcel := range d.inFlight {
@@ -94,6 +96,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 	update := c.vocabularies.update(d.base, d.to)
 	// A ruling's update is one parcel, which costs no more than a question.
 	if usage.DayHalfSpent && len(update) > parcelBytes {
+		link.forgot = false // It may wait for hours, so its reports count by the first rules meanwhile.
 		return nil
 	}
 	d.sent = min(d.sent, len(update))
@@ -106,7 +109,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 	if d.sent+size == len(update) && !c.mayTakeAway(p, link.vocabularies[1-d.from]) {
 		return nil
 	}
-	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, Offset: d.sent, Data: update[d.sent:][:size]}
+	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, OfSetUp: d.ofSetUp, Offset: d.sent, Data: update[d.sent:][:size]}
 	d.sent, d.lastAt, d.inFlight = d.sent+size, now, append(d.inFlight, parcel{size, now})
 	if next.Last = d.sent == len(update); next.Last {
 		// Neither end could label the reports behind its sums any more.
@@ -122,7 +125,7 @@ func (d *delivery) takenBack(target *vocabulary) bool {
 }
 
 // startDelivery starts from the link's best vocabulary, and where an earlier link left off.
-func (s *session) startDelivery(to *vocabulary) {
+func (s *session) startDelivery(to *vocabulary, named func(version string) *vocabulary) {
 	from := s.bestSlot()
 	start := base{of: s.vocabularies[from]}
 	// One that the hubs do not know, as after a restore, may differ from the target only in rulings.
@@ -131,7 +134,14 @@ func (s *session) startDelivery(to *vocabulary) {
 			from, start = slot, base{of: to, unruled: true}
 		}
 	}
-	s.delivery = delivery{to: to, from: from, base: start, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
+	// If they know neither, as after a restore or an operation's start, nothing that the cloudlet says could be read until the
+	// whole target had come. So it first goes back to the vocabulary in its settings, which takes one parcel.
+	ofSetUp := start.of == nil && named(s.hello.SetUpWith) != nil
+	if ofSetUp {
+		to = named(s.hello.SetUpWith)
+		start = base{of: to}
+	}
+	s.delivery = delivery{to: to, from: from, base: start, ofSetUp: ofSetUp, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
 	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (start.of == nil) && partial.Unruled == start.unruled {
 		s.delivery.sent = partial.Offset
 	}

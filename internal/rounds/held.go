@@ -115,8 +115,12 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 	if p.Offset == 0 {
 		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole, Unruled: p.Unruled}
 	}
+	start := r.vocabularies[p.From]
+	if p.OfSetUp {
+		start = r.setUp
+	}
 	if p.Version != have.Version || p.From != have.From || p.Offset != len(have.Data) ||
-		p.Offset+len(p.Data) > message.MaxVocabularyBytes || !p.Whole && r.vocabularies[p.From] == nil {
+		p.Offset+len(p.Data) > message.MaxVocabularyBytes || !p.Whole && start == nil {
 		*have = message.Parcel{}
 		return nil, wire.ErrMalformed
 	}
@@ -128,7 +132,7 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 		d.Beside = stays.Version
 	}
 	if !p.Whole {
-		d.from = r.vocabularies[p.From].shared
+		d.from = start.shared
 	}
 	if !p.Whole && p.Unruled {
 		d.from = d.from.Unruled()

@@ -25,6 +25,8 @@ type Responder struct {
 	// tracks holds the scheme of each.
 	tracks       [message.Tracks]heldSet
 	vocabularies [2]*Vocabulary
+	// setUp is the vocabulary in the cloudlet's settings, or nil.
+	setUp *Vocabulary
 	// borrowed is the last that a question on this link has lent it, or nil.
 	borrowed *Vocabulary
 	// askedIn holds the newest epoch so far when each was last asked by, or zero if it has not been since it came or rested.
@@ -120,7 +122,14 @@ type Received struct {
 // whatever it has kept since. kept may be nil.
 func NewResponder(id string, library *Library, first *rules.Rules, sets Sets, kept *Vocabulary) *Responder {
 	own := first.Vocabulary()
-	return NewResponderWith(id, library, first.Frame(), sets, newVocabulary(own.Version, own), kept)
+	setUp := newVocabulary(own.Version, own)
+	return NewResponderWith(id, library, first.Frame(), sets, setUp, kept).SetUpWith(setUp)
+}
+
+// SetUpWith gives r the vocabulary in the cloudlet's settings, to go back to if the hubs know neither of its last two. It returns r.
+func (r *Responder) SetUpWith(v *Vocabulary) *Responder {
+	r.setUp = v
+	return r
 }
 
 // NewResponderWith is NewResponder, given the frame of the first rules, and their vocabulary or a later one than that.
@@ -138,7 +147,7 @@ func NewResponderWith(id string, library *Library, frame entries.Set, sets Sets,
 func (r *Responder) ForgetLog() {
 	*r = Responder{
 		id: r.id, library: r.library, frames: r.frames, schemes: r.schemes, committed: r.committed,
-		vocabularies: r.vocabularies, askedIn: r.askedIn, partial: r.partial, readers: r.readers,
+		vocabularies: r.vocabularies, setUp: r.setUp, askedIn: r.askedIn, partial: r.partial, readers: r.readers,
 	}
 }
 
@@ -174,6 +183,9 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 		if v != nil {
 			hello.Vocabularies[i], hello.Unruled[i] = v.Version, v.unruled()
 		}
+	}
+	if r.setUp != nil && !slices.Contains(hello.Vocabularies[:], r.setUp.Version) {
+		hello.SetUpWith = r.setUp.Version
 	}
 	hello.Partial = r.partial
 	hello.Partial.Offset, hello.Partial.Data = len(r.partial.Data), nil

@@ -146,6 +146,39 @@ func TestHubsThatLostRulingsDoNotSendTheGazetteerAgain(t *testing.T) {
 	f.wantNewestRules()
 }
 
+func TestHubsThatKnowNeitherOfACloudletsVocabulariesCountItAtOnce(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	first := f.ledger.Newest()
+	for n, name := range []string{"Blue Barn", "Red Barn"} {
+		f.amend(addPlace(name))
+		f.runUntil(time.Duration(21+20*n) * time.Second)
+	}
+	f.ledger = memledger.New(first)
+	f.config.Ledger = f.ledger
+	f.amend(gazetteer)
+	f.slowDown()
+	f.succeed(42 * time.Second)
+	f.callAgain()
+	if f.runUntil(61 * time.Second); f.readsBy() != first.Vocabulary().Version {
+		t.Errorf("the cloudlet reads by %s", f.readsBy())
+	}
+	f.runUntil(2001 * time.Second)
+	f.wantNewestRules()
+}
+
+func TestACloudletWhoseCapKeepsItsGazetteerAwayIsCounted(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	f.amend(gazetteer)
+	f.runUntil(31 * time.Second)
+	f.config.Link = func(string) LinkState { return LinkState{DayHalfSpent: true} }
+	f.hangUp("p0")
+	f.responders["p0"] = NewResponder("p0", f.library, f.ledger.RulesVersions()[0], Sets{}, nil)
+	f.callAgain()
+	if f.runUntil(51 * time.Second); !f.ledger.Latest().Complete || len(f.responders["p0"].partial.Data) > 0 {
+		t.Errorf("the ranking lacks %v, and %d bytes of the gazetteer have come", f.ledger.Latest().Missing, len(f.responders["p0"].partial.Data))
+	}
+}
+
 func TestACloudletThatLostItsGazetteerIsNotCountedWithoutIt(t *testing.T) {
 	f := newIdleFleet(t, 1)
 	first := f.ledger.Newest().Vocabulary().Version

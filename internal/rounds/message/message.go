@@ -51,6 +51,8 @@ type Hello struct {
 	Vocabularies    [2]string
 	// Unruled has the digest of each of those without what rulings add, for hubs that have lost some rulings.
 	Unruled [2]entries.Digest
+	// SetUpWith is the version of the vocabulary in its settings, unless that is in a slot. It is for hubs that know neither of those.
+	SetUpWith string
 	// Partial is the parcel that it expects next, without data.
 	Partial Parcel
 	// Book names the last ranking that its book has taken in.

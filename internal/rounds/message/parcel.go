@@ -17,6 +17,8 @@ type Parcel struct {
 	Whole, Last bool
 	// Unruled means that it starts from that slot's vocabulary without what rulings add.
 	Unruled bool
+	// OfSetUp means that it starts from the vocabulary of Hello.SetUpWith instead.
+	OfSetUp bool
 	Offset  int
 	Data    []byte
 }
@@ -35,7 +37,7 @@ func (p Parcel) Encode() []byte {
 }
 
 func (p Parcel) encode(w *wire.Writer) {
-	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled))
+	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled, p.OfSetUp))
 	w.Text(p.Version)
 	w.Len(p.Offset)
 	w.Bytes(p.Data)
@@ -49,7 +51,7 @@ func DecodeParcel(data []byte) (*Parcel, error) {
 
 func decodeParcel(r *wire.Reader) (p Parcel) {
 	var second bool
-	readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled)
+	readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled, &p.OfSetUp)
 	p.From, p.Version, p.Offset = int(flags(second)), r.Text(), int(r.UintUpTo(MaxVocabularyBytes))
 	if data := r.Bytes(); len(data) > 0 {
 		p.Data = data

@@ -18,12 +18,15 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts))
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts, h.SetUpWith != ""))
 	if h.Committed != 0 {
 		writeDigest(&w, h.Committed)
 	}
 	if h.CanBeQuiet {
 		w.Uint(h.Window)
+	}
+	if h.SetUpWith != "" {
+		w.Text(h.SetUpWith)
 	}
 	w.Uint(h.Inherited)
 	w.Fixed64(h.Log)
@@ -57,12 +60,15 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	var committed bool
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts); committed {
+	var committed, namesSetUp bool
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts, &namesSetUp); committed {
 		h.Committed = readDigest(r)
 	}
 	if h.CanBeQuiet {
 		h.Window = readValue(r)
+	}
+	if namesSetUp {
+		h.SetUpWith = r.Text()
 	}
 	h.Inherited, h.Log, h.Instance, h.Link = r.Uint(), r.Fixed64(), r.Fixed64(), r.Fixed32()
 	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
