@@ -46,6 +46,8 @@ type demand struct {
 	rules    *rules.Rules
 	// readBy has the vocabulary by which that ranking read each producer.
 	readBy map[string]*vocabulary
+	// budgets has the one that each had then, which sets the size of its samples.
+	budgets map[string]int64
 	// track is zero until it runs. unfetched is how many of its producers it has to ask.
 	track, unfetched int
 	// heldUp is true once it has waited for votes to be fetched.
@@ -192,8 +194,9 @@ func (c *Coordinator) begin(j *job) error {
 	if !find(record.Rules) {
 		return ErrNoRanking
 	}
-	j.demand.rules, j.demand.readBy = named[record.Rules], map[string]*vocabulary{}
+	j.demand.rules, j.demand.readBy, j.demand.budgets = named[record.Rules], map[string]*vocabulary{}, map[string]int64{}
 	for _, p := range record.Producers {
+		j.demand.budgets[p.ID] = p.BudgetBytes
 		if name := cmp.Or(p.Vocabulary, record.Rules); find(name) {
 			j.demand.readBy[p.ID] = c.vocabularies.ofPast(named[name])
 		}
@@ -240,6 +243,19 @@ func (c *Coordinator) rulesOf(j *job) *rules.Rules {
 		return j.demand.rules
 	}
 	return c.config.Ledger.RulesFor(j.epoch)
+}
+
+// budgetOf returns the budget that a job's samples from a cloudlet go by.
+func (j *job) budgetOf(p *peer) int64 {
+	if j.demand != nil {
+		return j.demand.budgets[p.ID]
+	}
+	return p.Budget
+}
+
+// isAskedBy reports whether a running ranking on demand reads a cloudlet by a vocabulary.
+func (c *Coordinator) isAskedBy(p *peer, v *vocabulary) bool {
+	return slices.ContainsFunc(c.asked, func(j *job) bool { return j.attempt != nil && j.demand.readBy[p.ID] == v })
 }
 
 // forget frees the answers that only a finished job could use.

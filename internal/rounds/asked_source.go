@@ -31,7 +31,7 @@ func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	if q.Unmatched != nil {
 		s.foreseeSamples(q)
 		s.answerHeld(q.Unmatched, &q, func(p *peer, k *knowledge, window *tally.Window) func() func() {
-			sample := sampleOf(p, a.in.Rules, q)
+			sample := sampleOf(a.job.budgetOf(p), a.in.Rules, q)
 			key := keyOf(sample, q.Unmatched)
 			if k.hasSample(key, q) {
 				return nil

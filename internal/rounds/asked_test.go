@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,60 @@ func TestARequestIsAnsweredAfterAnyNumberOfNewPlaces(t *testing.T) {
 		if f.runUntil(17 * time.Second); got == nil || !got.Complete || len(got.Events) != 1 {
 			t.Errorf("after %d places, the answer is %+v", places, got)
 		}
+	}
+}
+
+// p1 is slow to answer a request, while two new places come and the next epoch is ranked.
+func TestARequestKeepsToItsRankingsWords(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+	f.tell("p1", "Fire at Tern Bakery", 29.1, 5000)
+	f.runUntil(12 * time.Second)
+	ranked, honest := f.ledger.Newest().Vocabulary().Version, f.reply
+	f.reply = func(id string, task *Task, window *tally.Window) []byte {
+		if task.Track != 0 && task.Words.Version != ranked {
+			t.Errorf("%s is asked by the vocabulary %s", id, task.Words.Version)
+		}
+		return honest(id, task, window)
+	}
+	f.amend(addPlace("Pier 1"))
+	f.runUntil(14 * time.Second)
+	f.deaf = func(id string, epoch int64) bool {
+		return id == "p1" && epoch == f.epoch(0) && f.clock.Before(benchStart.Add(21*time.Second))
+	}
+	f.runUntil(18500 * time.Millisecond)
+	var got *ranking.Ranking
+	f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
+	f.runUntil(19 * time.Second)
+	f.amend(addPlace("Pier 2"))
+	if f.runUntil(28 * time.Second); got == nil || got.Epoch != f.epoch(0) || !got.Complete {
+		t.Errorf("the answer is %+v", got)
+	}
+	f.runUntil(41 * time.Second)
+	f.wantNewestRules()
+}
+
+func TestARequestSamplesByItsRankingsBudgets(t *testing.T) {
+	limits := func(budget int64) (limits []int) {
+		f := newIdleFleet(t, 1)
+		for n := range 500 {
+			f.tell("p0", "the house is on fire", 29+float64(n)/100, 1+n%7)
+		}
+		f.runUntil(12 * time.Second)
+		honest := f.reply
+		f.reply = func(id string, task *Task, window *tally.Window) []byte {
+			if task.Track != 0 && task.Sample != nil && task.Sample.Unmatched {
+				limits = append(limits, task.Sample.Limit)
+			}
+			return honest(id, task, window)
+		}
+		f.SetFleet([]Member{{ID: "p0", Kbps: 64, Budget: budget}})
+		f.Ask(ranking.Query{K: 100}, func(_ *ranking.Ranking, err error) { f.must(err) })
+		f.runUntil(17 * time.Second)
+		return limits
+	}
+	if usual, raised := limits(60_000), limits(600_000); len(usual) == 0 || !slices.Equal(usual, raised) {
+		t.Errorf("the samples may have %v votes, and %v after the budget is raised", usual, raised)
 	}
 }
 

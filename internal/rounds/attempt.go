@@ -64,8 +64,12 @@ func (c *Coordinator) newAttempt(j *job, in step.Input, peers []*peer) *attempt 
 	a := &attempt{c: c, job: j, in: in, effort: &j.effort, peers: peers}
 	own := c.vocabularies.of(in.Rules)
 	for _, p := range peers {
-		k := c.about(p, in.Epoch, in.Rules)
-		producer := step.Producer{ID: p.ID, Budget: p.Budget}
+		wanted := own
+		if j.demand != nil {
+			wanted = j.demand.readBy[p.ID]
+		}
+		k := c.aboutBy(p, in.Epoch, in.Rules, wanted)
+		producer := step.Producer{ID: p.ID, Budget: j.budgetOf(p)}
 		if k.vocabulary != own {
 			producer.Vocabulary = k.vocabulary.version
 		}
@@ -124,10 +128,11 @@ func (a *attempt) advance() {
 }
 
 // voided returns the producers whose answers no longer hold: they have come back on a new link,
-// have contradicted themselves, have turned out to have lost reports, or are retired.
+// have contradicted themselves, have turned out to have lost reports, are retired, or cannot read as a request's ranking did.
 func (a *attempt) voided() (void []*peer) {
 	for i, p := range a.peers {
-		if p.epochs[a.in.Epoch] != a.known[i] && !a.outlastsLink(i) || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
+		readsOtherwise := a.job.demand != nil && a.known[i].vocabulary != a.job.demand.readBy[p.ID]
+		if readsOtherwise || p.epochs[a.in.Epoch] != a.known[i] && !a.outlastsLink(i) || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
 			void = append(void, p)
 		}
 	}

@@ -55,10 +55,10 @@ func (a *attempt) awaitVotes(sample *tally.Query) (err error) {
 		if a.votesOf(k) != nil || deferred[p] {
 			return nil
 		}
-		if q := p.fetching(k.epoch); q != nil || sample == nil || k.hasSample(keyOf(sampleOf(p, a.in.Rules, *sample), sample.Unmatched), *sample) {
+		if q := p.fetching(k.epoch); q != nil || sample == nil || k.hasSample(keyOf(sampleOf(a.job.budgetOf(p), a.in.Rules, *sample), sample.Unmatched), *sample) {
 			return q
 		}
-		return sampleQuestion(p, k, a.in.Rules, *sample)
+		return sampleQuestion(a.job.budgetOf(p), k, a.in.Rules, *sample)
 	}
 	began, waits := a.c.now, false
 	for more := true; more && err == nil; more = len(deferred) > 0 {

@@ -68,8 +68,8 @@ func (c *Coordinator) owed(s *script, p *peer, k *knowledge, r *rules.Rules) (ow
 		if q.Unmatched != nil {
 			q.Unmatched = s.scheme
 		}
-		if !k.hasSample(keyOf(sampleOf(p, r, q), q.Unmatched), q) {
-			owed = append(owed, sampleQuestion(p, k, r, q))
+		if !k.hasSample(keyOf(sampleOf(p.Budget, r, q), q.Unmatched), q) {
+			owed = append(owed, sampleQuestion(p.Budget, k, r, q))
 		}
 	}
 	return owed

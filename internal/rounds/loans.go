@@ -101,14 +101,14 @@ func (all *vocabularies) lendSeenWords(link *session, q *question, version strin
 	return true
 }
 
-// mayTakeAway reports whether a delivery may take a vocabulary's slot now. The next ranking or a note may still read by it.
+// mayTakeAway reports whether a delivery may take a vocabulary's slot now. The next ranking, a request or a note may still read by it.
 // So may a closing that the next Learn carries out, if the vocabulary is too large to lend.
 func (c *Coordinator) mayTakeAway(p *peer, v *vocabulary) bool {
 	if v == nil {
 		return true
 	}
 	k := p.epochs[c.regular.epoch]
-	if ranksBy := !c.regular.learns && k != nil && k.vocabulary == v; ranksBy || c.owesNoteBy(p, v) || p.link.standIn.readsBy(v) {
+	if ranksBy := !c.regular.learns && k != nil && k.vocabulary == v; ranksBy || c.isAskedBy(p, v) || c.owesNoteBy(p, v) || p.link.standIn.readsBy(v) {
 		return false
 	}
 	if c.state.TaughtBy(p.ID, "") != v.version {

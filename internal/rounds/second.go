@@ -73,7 +73,7 @@ func (c *Coordinator) rankAgain() {
 func (a *attempt) askAside(sample tally.Query) {
 	for i, p := range a.peers {
 		k := a.known[i]
-		q := sampleQuestion(p, k, a.in.Rules, sample)
+		q := sampleQuestion(p.Budget, k, a.in.Rules, sample)
 		if q.aside = true; p.available(k.epoch, a.c.now) && p.link.holds(k.vocabulary) && a.c.hasRoom(p, 0, q.replyBytes) {
 			a.c.outbox.post(p, k, q, a.c.now)
 		}
@@ -84,6 +84,6 @@ func (a *attempt) askAside(sample tally.Query) {
 func (a *attempt) givers(sample tally.Query) []*peer {
 	return slices.DeleteFunc(slices.Clone(a.peers), func(p *peer) bool {
 		k := p.epochs[a.in.Epoch]
-		return k == nil || !k.hasSample(keyOf(sampleOf(p, a.in.Rules, sample), sample.Unmatched), sample)
+		return k == nil || !k.hasSample(keyOf(sampleOf(p.Budget, a.in.Rules, sample), sample.Unmatched), sample)
 	})
 }

@@ -55,7 +55,7 @@ func (a *attempt) wholeAtOnce(p *peer, k *knowledge) *question {
 }
 
 func (c *Coordinator) loadQuestion(p *peer, r *rules.Rules, q tally.Query) *question {
-	sample := sampleOf(p, r, q)
+	sample := sampleOf(p.Budget, r, q)
 	likely, most := c.expectNew(p.link)
 	sample.MostNew = most
 	return &question{Question: message.Question{Sample: sample}, replyBytes: min(likely, sample.Limit) * voteBytes}
@@ -74,15 +74,15 @@ func (c *Coordinator) expectNew(link *session) (likely, most int) {
 	return usual, usual
 }
 
-func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
+func sampleOf(budget int64, r *rules.Rules, q tally.Query) *message.Sample {
 	return &message.Sample{
 		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Naming: q.Naming, Guards: q.Guards, Districts: q.Districts, PerEvent: q.PerEvent,
-		Limit: step.Producer{Budget: p.Budget}.LimitFor(q, r),
+		Limit: step.Producer{Budget: budget}.LimitFor(q, r),
 	}
 }
 
-func sampleQuestion(p *peer, k *knowledge, r *rules.Rules, q tally.Query) *question {
-	sample := sampleOf(p, r, q)
+func sampleQuestion(budget int64, k *knowledge, r *rules.Rules, q tally.Query) *question {
+	sample := sampleOf(budget, r, q)
 	size := int(min(k.likelyVotes(q), uint64(sample.Limit))) * voteBytes
 	if q.Unmatched.Filtered() || q.At == tally.Late { // its limit is tight, so a close guess will do
 		size = min(size, sample.Limit*usualVoteBytes)
@@ -94,13 +94,13 @@ func sampleQuestion(p *peer, k *knowledge, r *rules.Rules, q tally.Query) *quest
 func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	keys := make([]sampleKey, len(a.peers))
 	for i := range keys {
-		keys[i] = keyOf(sampleOf(a.peers[i], a.in.Rules, q), q.Unmatched)
+		keys[i] = keyOf(sampleOf(a.job.budgetOf(a.peers[i]), a.in.Rules, q), q.Unmatched)
 	}
 	a.optional = q.Optional && a.job.learns
 	excused := func(i int) bool { return a.optional && slices.Contains(a.excused, a.peers[i]) }
 	err := a.gather(forEvidence,
 		func(i int) bool { return a.known[i].hasSample(keys[i], q) || excused(i) },
-		func(i int) *question { return sampleQuestion(a.peers[i], a.known[i], a.in.Rules, q) })
+		func(i int) *question { return sampleQuestion(a.job.budgetOf(a.peers[i]), a.known[i], a.in.Rules, q) })
 	samples := make([][]tally.Drawn, len(a.peers))
 	for i, k := range a.known {
 		if !excused(i) {

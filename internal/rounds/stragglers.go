@@ -63,8 +63,8 @@ func (a *attempt) sampleOwedBy(p *peer) *question {
 		return a.c.loadQuestion(p, r, tally.Query{At: tally.Early, Stride: a.in.Stride()})
 	}
 	for _, q := range a.sampled.early {
-		if !k.hasSample(keyOf(sampleOf(p, r, q), q.Unmatched), q) {
-			return sampleQuestion(p, k, r, q)
+		if !k.hasSample(keyOf(sampleOf(p.Budget, r, q), q.Unmatched), q) {
+			return sampleQuestion(p.Budget, k, r, q)
 		}
 	}
 	return nil
