@@ -25,7 +25,7 @@ import (
 const (
 	maxFound       = 50
 	maxSearchBytes = 200
-	// maxSearched is how many retired events a search goes through, the latest first.
+	// maxSearched is how many retired events are kept described, the latest first. A search describes up to as many older ones that may fit it.
 	maxSearched = 4096
 	// searchReachM is how far from a place that is searched for an event's edge may be.
 	searchReachM = 2000
@@ -58,7 +58,8 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 	known, rules := s.Ledger.Catalog()
 	wanted, latest := newSought(text, known, rules, redacted(r)), s.Ledger.Latest()
 	events, homeOf := []found{}, s.Ledger.Homes()
-	for _, e := range s.searchableIn(known, rules, redacted(r)) {
+	recent := s.searchableIn(known, rules, redacted(r))
+	for _, e := range slices.Concat(recent, s.describe(known, rules, wanted.olderEvents(known, recent), redacted(r))) {
 		f := e.found
 		if f.By = wanted.fits(&f, e.names, e.former); f.By == "" {
 			continue
@@ -98,20 +99,54 @@ func (s *server) searchableIn(known *catalog.Catalog, inForce *rules.Rules, reda
 	if kept == nil || kept.known != known || kept.rules != inForce {
 		kept = &keptSearchables{known, inForce, map[bool]func() []searchable{}}
 		for _, redacted := range []bool{false, true} {
-			kept.events[redacted] = sync.OnceValue(func() []searchable { return s.describeAll(known, inForce, redacted) })
+			kept.events[redacted] = sync.OnceValue(func() []searchable { return s.describe(known, inForce, known.Known(maxSearched), redacted) })
 		}
 		s.searchables.Store(kept)
 	}
 	return kept.events[redacted]()
 }
 
-func (s *server) describeAll(known *catalog.Catalog, inForce *rules.Rules, redacted bool) (all []searchable) {
+// olderEvents returns the retired events that may fit, but for some that are at hand. A commander may have given any of them other words.
+func (s *sought) olderEvents(known *catalog.Catalog, atHand []searchable) (events []catalog.Event) {
+	if known.Register.Len() <= maxSearched {
+		return nil
+	}
+	wanted := catalog.Wanted{At: s.at, ReachM: searchReachM}
+	for _, word := range s.words {
+		wanted.Words = append(wanted.Words, word.lower)
+	}
+	for _, p := range s.read.Phrases {
+		wanted.Keys = append(wanted.Keys, p.Names[0])
+	}
+	ids, taken := slices.Concat(s.ids, known.Register.Candidates(wanted, 2*maxSearched)), map[catalog.ID]bool{}
+	for _, o := range known.Orders {
+		if o.Title != "" || len(o.Names) > 0 {
+			ids = append(ids, o.Events[0])
+		}
+	}
+	for _, e := range atHand {
+		taken[e.id] = true
+	}
+	for _, id := range ids {
+		if taken[id] {
+			continue
+		}
+		taken[id] = true
+		if e := known.Lookup(id); e != nil {
+			events = append(events, *e)
+		}
+	}
+	return events
+}
+
+func (s *server) describe(known *catalog.Catalog, inForce *rules.Rules, events []catalog.Event, redacted bool) (all []searchable) {
 	describer, overlay := known.Describer(inForce), known.Overlay()
-	for i, e := range known.Known(maxSearched) {
+	for _, e := range events {
 		if overlay.Shown(e.ID) != e.ID {
 			continue
 		}
-		one := searchable{found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}, e.ID, e.Names, describer.Former(e.ID)}
+		_, isLive := slices.BinarySearchFunc(known.Events, e.ID, func(live catalog.Event, id catalog.ID) int { return cmp.Compare(live.ID, id) })
+		one := searchable{found{ID: e.ID.String(), Live: isLive, logScore: e.LogScore}, e.ID, e.Names, describer.Former(e.ID)}
 		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
 		if one.Description, _ = describer.Describe(e.ID); redacted {
 			one.Description, one.names = s.redactDescription(one.Description), nil
@@ -153,7 +188,7 @@ func (f *found) order() []int64 {
 // sought is a search, as typed and as a report of those words would be read.
 type sought struct {
 	// ids are those among its words, as they go by after every merge.
-	ids   []string
+	ids   []catalog.ID
 	words []soughtWord
 	read  feature.Features
 	// at is the position that the words give, or nil.
@@ -180,7 +215,7 @@ func newSought(text string, known *catalog.Catalog, r *rules.Rules, forViewer bo
 	text = strings.Join(slices.DeleteFunc(strings.Fields(text), func(word string) bool {
 		id, err := catalog.ParseID(strings.ToUpper(strings.TrimFunc(word, unicode.IsPunct)))
 		if err == nil {
-			s.ids = append(s.ids, known.Overlay().Shown(id).String())
+			s.ids = append(s.ids, known.Overlay().Shown(id))
 		}
 		return err == nil
 	}), " ")
@@ -205,7 +240,7 @@ func newSought(text string, known *catalog.Catalog, r *rules.Rules, forViewer bo
 // fits returns by what an event fits, or nothing. former is how it would be described without rulings.
 func (s *sought) fits(f *found, names []catalog.Name, former []ranking.Description) string {
 	switch {
-	case slices.ContainsFunc(s.ids, func(id string) bool { return id != f.ID }):
+	case slices.ContainsFunc(s.ids, func(id catalog.ID) bool { return id.String() != f.ID }):
 		return ""
 	case len(s.ids) > 0 && len(s.words) == 0:
 		return "name"

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"crest/internal/hub/api/apitest"
+	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
@@ -31,6 +34,28 @@ func TestASearchFindsAnEventByWhatItWasBeforeRulings(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%q finds %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestASearchFindsAnEventThatWasRetiredLongAgo(t *testing.T) {
+	const later = 5000
+	made := apitest.New(t, 5)
+	e := made.Next(0, 0)
+	for id := range catalog.ID(later + 1) {
+		event := catalog.Event{ID: id + 1, Kind: "fire", Called: "Alder Hotel", FadedAt: 1, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29, -90), RadiusM: 50}}}
+		if id == 0 {
+			event.Called, event.Shape[0].Centre = "Heron Market", geo.FromDegrees(29.9, -89.5)
+		}
+		e.State.Catalog.Retired = append(e.State.Catalog.Retired, catalog.Record{ID: event.ID, Event: &event})
+	}
+	e.State.Catalog.Events, e.State.Catalog.LastID = nil, later+1
+	e.Step.Type, e.Step.Revision = ranking.Learn, 0
+	lt.Commit(t, made.Ledger, e)
+	h := serveHub(t, made)
+	for _, text := range []string{"heron", "Fire Heron Market", "E-1", "29.9000, -89.5000"} {
+		if found := decode[struct{ Events []struct{ ID string } }](t, h.get("/v1/search?q="+url.QueryEscape(text))).Events; len(found) != 1 || found[0].ID != "E-1" {
+			t.Errorf("%q finds %v", text, found)
 		}
 	}
 }

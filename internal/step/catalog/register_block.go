@@ -93,8 +93,8 @@ func (b *block) under(key uint32) []posting {
 	return b.index[from:to]
 }
 
-// event unpacks that of a record, or returns nil if it has none.
-func (b *block) event(i int) *Event {
+// text returns the JSON of a record's event, or nil if it has none.
+func (b *block) text(i int) []byte {
 	var start uint32
 	if i > 0 {
 		start = b.entries[i-1].end
@@ -102,9 +102,23 @@ func (b *block) event(i int) *Event {
 	if start == b.entries[i].end {
 		return nil
 	}
-	e := new(Event)
-	if text, err := usualEvent.Decode(nil, b.packed[start:b.entries[i].end]); err != nil || json.Unmarshal(text, e) != nil {
-		panic("the register cannot unpack what it packed")
+	text, err := usualEvent.Decode(nil, b.packed[start:b.entries[i].end])
+	if err != nil {
+		panic(cannotUnpack)
+	}
+	return text
+}
+
+const cannotUnpack = "the register cannot unpack what it packed"
+
+// event unpacks that of a record, or returns nil if it has none.
+func (b *block) event(i int) *Event {
+	text, e := b.text(i), new(Event)
+	if text == nil {
+		return nil
+	}
+	if json.Unmarshal(text, e) != nil {
+		panic(cannotUnpack)
 	}
 	return e
 }
