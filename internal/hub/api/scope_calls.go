@@ -1,7 +1,6 @@
 package api
 
 import (
-	"math"
 	"slices"
 
 	"crest/internal/hub/access"
@@ -77,8 +76,8 @@ func (s *server) sortOutMessages(row *calls.Row, own access.Districts) (foreign,
 		return nil, nil
 	}
 	historyOf := func(id string) []calls.Past {
-		whole, _ := s.Calls.Row(id, math.MaxInt, math.MaxInt) // one that has gone quotes nothing
-		return whole.History
+		history, _ := s.Calls.History(id) // one that has gone quotes nothing
+		return history
 	}
 	var shownElsewhere []calls.Past
 	isOwnRow, borders := s.callsOf(own), s.newestRules().Districts
