@@ -127,14 +127,18 @@ func (c *Coordinator) work(s *standIn, now time.Time) (err error) {
 	if !s.hasNews || s.givesUp {
 		return nil
 	}
-	s.givesUp = contain.Run(func() error {
+	failure := contain.Run(func() error {
 		err = s.work(now)
 		// Nothing is passed on while a ranking waits, unless epochs are so short that one always does.
 		if awaitsRanking := s.standing != nil && s.standing.next == (cutName{s.ranksIn + 2, tally.Early}); c.config.Brief != nil && !awaitsRanking {
 			s.brief()
 		}
 		return nil
-	}) != nil || s.givesUp
+	})
+	if failure != nil {
+		s.givesUp = true
+		c.noteFailedStandIn(s.peer)
+	}
 	return err
 }
 

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -82,6 +82,8 @@ type head struct {
 	Mark uint64
 	// Lost counts the entries that could not be read, from FirstLost on.
 	Lost, FirstLost uint64
+	// Unsorted counts those that sortIn has taken only in part.
+	Unsorted uint64 `json:",omitempty"`
 	// Restored is that of the last entry.
 	Restored time.Time
 	// NamesFrom is the time from which the journal has every name that the hubs were done with.
@@ -307,11 +309,7 @@ func (r *Register) takeIn(at head) error {
 		return err
 	}
 	defer r.readAhead(at.Entries + 2)()
-	waiting := map[string]int{}
-	maps.Copy(waiting, at.Waiting)
-	at.Waiting = waiting
-	if err := update(r.db, func(x index) { newSorter(x, &at, r.memo).take(e) }); err != nil {
-		r.memo = newMemo()
+	if at, err = r.sortIn(at, e); err != nil {
 		return markDamage(err)
 	}
 	if c := r.census.Load(); c != nil {
@@ -374,7 +372,7 @@ func (r *Register) viewOnce(read func(index) error) error {
 	}
 	moment := shown.db.NewSnapshot()
 	defer moment.Close()
-	err := markDamage(guard(func() error { return read(index{stored: moment}) }))
+	err := markDamage(contain.Run(func() error { return guard(func() error { return read(index{stored: moment}) }) }))
 	if !errors.Is(err, errDamaged) {
 		return err
 	}

@@ -3,8 +3,6 @@ package ledger
 import (
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"crest/internal/base/contain"
 	"crest/internal/base/jsondelta"
 	"crest/internal/base/wire"
@@ -69,7 +67,7 @@ func (m *memory) decideDraft(c *draftCommand) (effect, error) {
 		return effect{}, err
 	}
 	d := &draft{epoch: c.Epoch, deltas: c.Deltas}
-	var reading errgroup.Group
+	var reading contain.Group
 	for p, packed := range c.Deltas {
 		if packed == nil {
 			continue

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"crest/internal/base/contain"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
@@ -96,7 +94,7 @@ func (c *stepCommand) isRead(p part) bool { return c.Heads.has(p) || p == stepPa
 
 // encode fills in the texts, and returns their packed deltas.
 func (c *stepContent) encode(base func(p part, text []byte) head, mark byte) (deltas [parts][]byte, _ error) {
-	var packing errgroup.Group
+	var packing contain.Group
 	for p, value := range c.values() {
 		if value == nil {
 			continue

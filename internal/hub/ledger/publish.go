@@ -8,8 +8,8 @@ import (
 	"time"
 
 	fastjson "github.com/segmentio/encoding/json"
-	"golang.org/x/sync/errgroup"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/jsondelta"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
@@ -136,7 +136,7 @@ func (m *memory) decideStep(c *stepCommand) (effect, error) {
 // read returns the content of a command: the parts that every hub needs, and those that become heads.
 func (m *memory) read(c *stepCommand) (*stepContent, error) {
 	content := cmp.Or(c.content, new(stepContent))
-	var reading errgroup.Group
+	var reading contain.Group
 	for p := range parts {
 		if !c.isRead(p) {
 			continue

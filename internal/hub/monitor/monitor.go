@@ -118,6 +118,10 @@ func (m *Monitor) firstHandTroubles() []health.Trouble {
 		troubles = append(troubles, health.CallsLost.At(m.Config.ID,
 			"Some earlier calls are missing, since the part of the ledger that held them is damaged. Put that file back from a backup that has it. The cloudlets still have the reports."))
 	}
+	if m.Calls != nil && m.Calls.Unsorted() > 0 {
+		troubles = append(troubles, health.CallsLost.At(m.Config.ID,
+			"A bug in crest kept it from sorting some messages or a decision. Each such message has a row of its own, and such a decision must be made again. Report the error in its log."))
+	}
 	if m.Gallery != nil && m.Gallery.Failing() {
 		troubles = append(troubles, health.PhotosFailing.At(m.Config.ID, "It may lack some photos, since its gallery has failed. Rankings and calls go on. Read its log."))
 	}

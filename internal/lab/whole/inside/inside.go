@@ -4,6 +4,7 @@
 package inside
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/cli"
+	"crest/internal/base/contain"
 	"crest/internal/lab/history"
 	"crest/internal/lab/torture"
 	"crest/internal/lab/whole"
@@ -73,6 +75,9 @@ func Main(rt Runtime, newRoot func() *cobra.Command) {
 			outcome = measure(rt, *s.Bench, s.Keep)
 		} else {
 			outcome = play(rt, w, s)
+		}
+		if count, first := contain.Caught(); count > 0 {
+			outcome.Failure = cmp.Or(outcome.Failure, fmt.Sprintf("%d panics were contained, and the first is %v", count, first))
 		}
 		rt.Outside(func() {
 			pprof.StopCPUProfile()
