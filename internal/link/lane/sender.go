@@ -222,6 +222,8 @@ func (s *sender) cut(now time.Time, size int) *flight {
 	s.flights = append(s.flights, f)
 	if s.unsent = s.unsent[size:]; len(s.unsent) == 0 {
 		s.unsent = nil
+		// The peer may hold back its answer to the last piece, so a loss of that would show only after PeerHold. A backlog cannot wait so long.
+		s.ask = s.ask || s.PeerHold > 0 && !f.urgent && s.inFlight() > MaxSegment
 	}
 	s.urgentEnd = max(s.urgentEnd-size, 0)
 	return f
