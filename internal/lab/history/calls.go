@@ -47,6 +47,8 @@ type CallPast struct {
 	State    string
 	// Contact is set in the plea of a household. Each has its own.
 	Contact string
+	// More counts the repeats that travelled with a message only as a number.
+	More int `json:",omitempty"`
 	// Note is a decision's.
 	Note string `json:",omitempty"`
 	// Decided is a decision's time, in Unix seconds.

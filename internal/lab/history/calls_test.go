@@ -79,28 +79,67 @@ func TestALostWordIsExcusedOnlyLongBeforeItsCallOrLongAfterItsClosing(t *testing
 	}
 }
 
-func TestOnlyAFloodsRepeatMayTravelAsACount(t *testing.T) {
+func TestAWordIsOwedOnceAMessageHasReopenedItsRow(t *testing.T) {
+	const day = 24 * time.Hour
+	written := at(0)
 	for name, c := range map[string]struct {
-		earlier, nextScene int
-		gap                time.Duration
-		nextShows, folded  bool
+		// The row was closed 10 hours before the word. Another of its messages came so long before the word, and its cloudlet was cut for so long from then.
+		before, cutFor time.Duration
+		broken         bool
 	}{
-		"a flood's repeat":     {8, 0, time.Second, true, true},
-		"with pauses":          {12, 0, time.Minute, true, false},
-		"too few for a flood":  {7, 0, time.Second, true, false},
-		"other words":          {8, 1, time.Second, true, false},
-		"its repeat is hidden": {8, 0, time.Second, false, false},
+		"reopened":           {5 * time.Hour, 0, true},
+		"after a cut":        {5 * time.Hour, time.Hour, true},
+		"still behind a cut": {5 * time.Hour, 6 * time.Hour, false},
+		"still on its way":   {time.Minute, 0, false},
+		"before the closing": {11 * time.Hour, 0, false},
 	} {
-		all, rows := map[uint64]saved{21: {Report: &Report{Reporter: "ana", Scene: c.nextScene}}}, map[receipt][][]CallPast{}
-		for seq := range uint64(c.earlier + 1) {
+		sent := written.Add(-c.before)
+		j := &judge{Record: &Record{Calm: written.Add(day)}, logs: map[string][]*log{
+			"a": {{saved: map[uint64]saved{2: {Report: &Report{Reporter: "ana"}, sent: sent, confirmed: sent}}}},
+			"b": {{saved: map[uint64]saved{9: {Report: &Report{Reporter: "ana"}, sent: written, confirmed: written}}}},
+		}}
+		j.Reports = []*Report{{ID: "plea", Cloudlet: "a", Reporter: "ana", Attempts: []Attempt{{Sent: written.Add(-day), Done: written.Add(-day), Seq: 1}}}}
+		j.Faults = []Fault{{Nodes: []string{"a"}, From: sent, To: sent.Add(c.cutFor)}}
+		history := []CallPast{{Producer: "a", Seq: 2}, {State: "closed", Decided: written.Add(-10 * time.Hour).Unix()}, {Producer: "a", Seq: 1}}
+		j.checkLaterWords(Reading[CallList]{Value: CallList{Histories: map[string][]CallPast{"C-a-1": history}}}, map[string]bool{"plea": true})
+		if (len(j.verdict.Violations) > 0) != c.broken {
+			t.Errorf("%s: got %v, want broken = %t", name, j.verdict.Violations, c.broken)
+		}
+	}
+}
+
+// Seq 19 and 20 are in no row, and 21 may stand for them.
+func TestOnlyAFloodsRepeatMayTravelAsACount(t *testing.T) {
+	const hidden = -1
+	for name, c := range map[string]struct {
+		earlier int
+		gap     time.Duration
+		next    Report
+		more    int
+		folded  bool
+	}{
+		"a flood's repeat":     {8, time.Second, Report{}, 2, true},
+		"with pauses":          {12, time.Minute, Report{}, 2, false},
+		"too few for a flood":  {7, time.Second, Report{}, 2, false},
+		"other words":          {8, time.Second, Report{Scene: 1}, 2, false},
+		"another pin":          {8, time.Second, Report{East: true}, 2, false},
+		"another tick":         {8, time.Second, Report{Insists: true}, 2, false},
+		"a correction":         {8, time.Second, Report{Corrects: "other"}, 2, false},
+		"its repeat is hidden": {8, time.Second, Report{}, hidden, false},
+		"no count":             {8, time.Second, Report{}, 0, false},
+		"a count that is low":  {8, time.Second, Report{}, 1, false},
+	} {
+		c.next.Reporter = "ana"
+		all, histories := map[uint64]saved{21: {Report: &c.next}}, map[string][]CallPast{}
+		for seq := range uint64(c.earlier + 2) {
 			sent := at(0).Add(-time.Duration(seq) * c.gap)
 			all[20-seq] = saved{Report: &Report{Reporter: "ana"}, sent: sent, confirmed: sent}
 		}
-		if c.nextShows {
-			rows[receipt{"a", 21}] = [][]CallPast{nil}
+		if c.more != hidden {
+			histories["C-a-1"] = []CallPast{{State: "open"}, {Producer: "a", Seq: 21, More: c.more}}
 		}
-		j := &judge{logs: map[string][]*log{"a": {{saved: all}}}}
-		if got := j.isFoldedRepeat(receipt{"a", 20}, all[20], rows); got != c.folded {
+		j := &judge{Record: &Record{Calm: at(1)}, logs: map[string][]*log{"a": {{saved: all}}}}
+		if got := j.isFoldedRepeat(receipt{"a", 19}, all[19], rowsOf(histories)); got != c.folded {
 			t.Errorf("%s: it is excused: %t", name, got)
 		}
 	}

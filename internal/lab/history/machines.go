@@ -68,8 +68,15 @@ func (j *judge) tookReports(cloudlet string, from, to time.Time) bool {
 }
 
 // stoppedForRoom reports whether a hub stopped while its own disk was full, and said that this was why. A panic has another status.
+// A stop frees its reserve, on which it must then go on. So it may stop only once, unless an earlier fault has left it no time to take a reserve.
 func (j *judge) stoppedForRoom(c Crash) bool {
 	id, rest, _ := strings.Cut(c.Words, " ")
-	wasFull := slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.FillsDisk && f.strikes(id, c.At.Add(-stopTime), c.At) })
+	wasFull := slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		isEarlier := func(other Crash) bool {
+			return strings.HasPrefix(other.Words, id+" ") && other.At.After(f.From) && other.At.Before(c.At)
+		}
+		mayLackReserve := j.faulty([]string{id}, f.From.Add(-j.Rejoin()), f.From) > 0
+		return f.FillsDisk && f.strikes(id, c.At.Add(-stopTime), c.At) && (mayLackReserve || !slices.ContainsFunc(j.Crashes, isEarlier))
+	})
 	return wasFull && slices.Contains(j.Hubs, id) && strings.HasPrefix(rest, "ended (exit status 1)") && strings.Contains(rest, "no space left on device")
 }

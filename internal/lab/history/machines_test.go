@@ -25,6 +25,28 @@ func TestOnlyAHubWhoseOwnDiskWasFilledMayStopForRoom(t *testing.T) {
 	}
 }
 
+func TestAHubThatHadItsReserveMayStopOnlyOnceOnAFullDisk(t *testing.T) {
+	const words = " ended (exit status 1): no space left on device"
+	full, second := Fault{Nodes: []string{"h0"}, FillsDisk: true, From: at(100), To: at(200)}, Crash{at(150), "h0" + words}
+	for name, c := range map[string]struct {
+		first Crash
+		// killedUntil ends an earlier fault of h0.
+		killedUntil float64
+		excused     bool
+	}{
+		"again":                  {Crash{at(110), "h0" + words}, 50, false},
+		"after another hub":      {Crash{at(110), "h1" + words}, 50, true},
+		"after an earlier fault": {Crash{at(40), "h0" + words}, 50, true},
+		"without a reserve":      {Crash{at(110), "h0" + words}, 99, true},
+	} {
+		killed := Fault{Nodes: []string{"h0"}, From: at(30), To: at(c.killedUntil)}
+		j := &judge{Record: &Record{Hubs: []string{"h0", "h1"}, Faults: []Fault{killed, full}, Crashes: []Crash{c.first, second}}}
+		if j.stoppedForRoom(second) != c.excused {
+			t.Errorf("%s: want excused = %t", name, c.excused)
+		}
+	}
+}
+
 // Reports 1, 2 and 3 come in the middle of three epochs. The cut is for the end of the second.
 func TestACutMayLagOnlyWhereRebootsHideItsEpochsEnd(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }

@@ -82,3 +82,32 @@ func TestAReportThatHasCountedMayComeBackAged(t *testing.T) {
 		}
 	}
 }
+
+// In a window of 6, a report has come back to a in the ranking's own epoch, 4 epochs after it was first saved.
+func TestAReportThatComesBackLosesAllThatHasFaded(t *testing.T) {
+	const epoch, origin = firstEpoch + 4, "a:7:1"
+	for name, c := range map[string]struct {
+		aged uint64
+		// carriedIn is the last epoch in which b counted it, if any.
+		carriedIn int64
+		wrong     bool
+	}{
+		"by its age":               {4, 0, false},
+		"too little":               {3, 0, true},
+		"by its time at a carrier": {2, epoch - 2, false},
+		"less than that":           {1, epoch - 2, true},
+	} {
+		line, run := Line{Cloudlet: "a", Seq: 1}, Carried{First: origin, Count: 1, CountedBy: "a", Aged: c.aged}
+		line.Origin.ID, line.Origin.Latest = origin, at(5)
+		r := &Record{Settings: Settings{EpochMs: 10_000, Window: 6}, Lines: []Line{line}}
+		r.Steps = []Reading[Step]{
+			{Value: Step{Edition: Edition{firstEpoch, 1}, Producers: []Producer{{ID: "a"}}}},
+			{Value: Step{Edition: Edition{c.carriedIn, 1}, Carried: []Carried{{First: origin, Count: 1, CountedBy: "b"}}}},
+		}
+		j, home := &judge{Record: r, whole: r}, Producer{ID: "a", Cut: 1, Earlier: make([]uint64, 6)}
+		j.checkAged(entry{Ranking: &Ranking{Edition: Edition{epoch, 1}}, step: Step{Producers: []Producer{home}}}, run)
+		if found := j.verdict.Violations; len(found) > 0 != c.wrong {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}

@@ -169,6 +169,7 @@ func (j *judge) checkFaded(e entry, c Carried) {
 }
 
 // checkAged lets a run lose value only at its first cloudlet, if each of its reports may have counted, and is at least so many epochs old.
+// It must lose all that has faded since.
 func (j *judge) checkAged(e entry, c Carried) {
 	aged := map[string]bool{}
 	for _, l := range j.Lines {
@@ -177,10 +178,28 @@ func (j *judge) checkAged(e entry, c Carried) {
 		isHome := l.Cloudlet == c.CountedBy && strings.HasPrefix(l.Origin.ID, l.Cloudlet+":")
 		if isHome && c.has(l.Origin.ID) && !l.Origin.Latest.IsZero() && age >= int64(c.Aged) && j.mayHaveCounted(l) {
 			aged[l.Origin.ID] = true
+			j.checkAgedEnough(e, c, l)
 		}
 	}
 	if !j.Attached && uint64(len(aged)) != c.Count {
 		j.fail(Exact, "%v takes %d epochs off the reports from %s, which have not all counted for so long", e.Edition, c.Aged, c.First)
+	}
+}
+
+// checkAgedEnough bounds the value of a report that has come back. Its window began when it was first saved, or else while a carrier counted it.
+func (j *judge) checkAgedEnough(e entry, c Carried, l Line) {
+	began := l.Origin.Latest.Add(j.epsilon()).UnixMilli() / j.Settings.EpochMs
+	for _, r := range j.whole.Steps {
+		atCarrier := func(c Carried) bool { return c.CountedBy != "" && c.CountedBy != l.Cloudlet && c.has(l.Origin.ID) }
+		if slices.ContainsFunc(r.Value.Carried, atCarrier) {
+			began = max(began, r.Value.Epoch)
+		}
+	}
+	most := uint64(max(began+int64(j.Settings.Window)-e.Epoch, 1))
+	for _, p := range e.step.Producers {
+		if p.ID == l.Cloudlet && l.Seq <= p.Cut && p.value(l.Seq) > most+c.Aged {
+			j.fail(Exact, "%v takes only %d epochs off the report %s, which is then worth more than %d", e.Edition, c.Aged, l.Origin.ID, most)
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	wordWait = 100 * time.Second
 	// A caller's words must reach a row from followBefore the call until followFor after it was closed.
 	followBefore, followFor = 5 * time.Minute, 3 * time.Hour
+	// carryTime is ample for a message to reach the hubs, on any budget that has no backlog.
+	carryTime = 10 * time.Minute
 	// stampError allows for the clocks of two cloudlets, and for the time that a receipt takes.
 	stampError = 5 * time.Second
 )
@@ -43,7 +45,7 @@ func rowsOf(histories map[string][]CallPast) map[receipt][][]CallPast {
 }
 
 // follows reports whether a word must reach a row because of a call, which is in the given rows.
-func follows(word saved, call *Report, rows [][]CallPast) bool {
+func (j *judge) follows(word saved, call *Report, rows [][]CallPast) bool {
 	first := slices.IndexFunc(call.Attempts, func(a Attempt) bool { return a.Seq > 0 })
 	if first < 0 || word.Report == call || call.Attempts[first].Done.Sub(word.sent) > followBefore-stampError {
 		return false
@@ -51,18 +53,38 @@ func follows(word saved, call *Report, rows [][]CallPast) bool {
 	if word.Corrects == call.ID || word.confirmed.Sub(call.Attempts[0].Sent) < followFor {
 		return true
 	}
-	return slices.ContainsFunc(rows, func(history []CallPast) bool { return !wasLongClosed(history, word.confirmed) })
+	return slices.ContainsFunc(rows, func(history []CallPast) bool { return !j.wasLongClosed(history, word.confirmed) })
 }
 
-// wasLongClosed reports whether a row's last change of state before a time was a closing, followFor earlier or more.
-func wasLongClosed(history []CallPast, at time.Time) bool {
+// wasLongClosed reports whether a row's last change of state before a time was a closing, followFor earlier or more. A message reopens a row.
+func (j *judge) wasLongClosed(history []CallPast, at time.Time) bool {
 	var last CallPast
 	for _, p := range history {
 		if p.State != "" && (last.State == "" || p.Decided > last.Decided) && time.Unix(p.Decided, 0).Before(at.Add(-wordWait)) {
 			last = p
 		}
 	}
-	return last.State == "closed" && at.Sub(time.Unix(last.Decided, 0)) > followFor-stampError
+	closed := time.Unix(last.Decided, 0)
+	reopens := func(p CallPast) bool { return j.cameBetween(receipt{p.Producer, p.Seq}, closed, at) }
+	return last.State == "closed" && at.Sub(closed) > followFor-stampError && !slices.ContainsFunc(history, reopens)
+}
+
+// cameBetween reports whether a message was written after one time, and had a quiet carryTime in which to reach the hubs before another.
+func (j *judge) cameBetween(message receipt, from, to time.Time) bool {
+	logs := j.logs[message.cloudlet]
+	if len(logs) != 1 {
+		return false
+	}
+	s, known := logs[0].saved[message.seq]
+	if !known || !s.sent.After(from.Add(stampError)) {
+		return false
+	}
+	for start := s.confirmed; start.Add(carryTime).Before(to); start = start.Add(carryTime) {
+		if j.faulty(append([]string{message.cloudlet}, j.Hubs...), start.Add(-j.Rejoin()), start.Add(carryTime)) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isWitness reports whether a report is a call by its words. It may be only in a crowd's count.
@@ -95,7 +117,7 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 		}
 	}
 	for at, s := range j.settledWords {
-		isFollowed := func(call *Report) bool { return follows(s, call, rows[receipt{call.Cloudlet, call.Seq()}]) }
+		isFollowed := func(call *Report) bool { return j.follows(s, call, rows[receipt{call.Cloudlet, call.Seq()}]) }
 		if s.Reporter == "" || isWitness(s.Report) || !slices.ContainsFunc(calls[s.Reporter], isFollowed) {
 			continue
 		}
@@ -105,22 +127,34 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 	}
 }
 
-// isFoldedRepeat reports whether a message may have travelled as a count. Its sender must have said the same
-// floodAfter times, and once more for each whole minute since, and a later message that says so must be in a row.
+// isFoldedRepeat reports whether a message has travelled as a count. Its sender must have said the same floodAfter times, and once
+// more for each whole minute since. The counts of their later repeats must cover it, and each of those repeats that is in no row.
 func (j *judge) isFoldedRepeat(at receipt, word saved, rows map[receipt][][]CallPast) bool {
 	const floodAfter = 8
-	all, earlier, floods, isRepeated := j.logs[at.cloudlet][0].saved, 0, false, false
+	all, earlier, floods, uncounted := j.logs[at.cloudlet][0].saved, 0, false, 0
 	for _, seq := range slices.Backward(slices.Sorted(maps.Keys(all))) {
-		other := all[seq]
-		saysTheSame := other.Reporter == word.Reporter && other.Scene == word.Scene && other.Denies == word.Denies && other.Call == word.Call && other.Aside == word.Aside
+		other, repeat := all[seq], receipt{at.cloudlet, seq}
 		switch {
-		case !saysTheSame:
+		case !saysTheSame(other.Report, word.Report):
 		case seq < at.seq:
 			earlier++
 			floods = floods || earlier >= floodAfter+int(word.sent.Sub(other.confirmed)/time.Minute)
-		case rows[receipt{at.cloudlet, seq}] != nil:
-			isRepeated = true
+		case rows[repeat] != nil:
+			uncounted -= moreOf(repeat, rows[repeat][0])
+		case !other.confirmed.After(j.Calm): // A later one may still be on its way.
+			uncounted++
 		}
 	}
-	return floods && isRepeated
+	return floods && uncounted <= 0
+}
+
+// saysTheSame reports whether two reports have one sender, and tell a commander the same.
+func saysTheSame(a, b *Report) bool {
+	return a.Reporter == b.Reporter && a.Scene == b.Scene && a.East == b.East && a.Denies == b.Denies && a.Aside == b.Aside &&
+		a.Call == b.Call && a.Insists == b.Insists && a.Corrects == b.Corrects && a.Withdraws == b.Withdraws
+}
+
+// moreOf returns the count that a message has in a history that holds it.
+func moreOf(message receipt, history []CallPast) int {
+	return history[slices.IndexFunc(history, func(p CallPast) bool { return receipt{p.Producer, p.Seq} == message })].More
 }

@@ -48,6 +48,7 @@ type callRow struct {
 		Producer string `json:"producer"`
 		Seq      uint64 `json:"seq"`
 		Contact  string `json:"contact"`
+		More     int    `json:"more"`
 		Decision struct {
 			State string    `json:"state"`
 			Note  string    `json:"note"`
@@ -251,7 +252,7 @@ func (r *reader) listRows(ctx context.Context, query string) (history.CallList, 
 					}
 				}
 				for _, past := range row.History {
-					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, Note: past.Decision.Note, Decided: max(past.Decision.At.Unix(), 0)})
+					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, More: past.More, Note: past.Decision.Note, Decided: max(past.Decision.At.Unix(), 0)})
 					switch {
 					case past.Contact != "" && past.FiledElsewhere:
 						list.Mentions = append(list.Mentions, history.CallMention{Row: row.ID, Contact: past.Contact, Plea: past.recorded(), Heading: row.recorded()})
