@@ -1,9 +1,9 @@
 package central
 
-// NotCountedSince returns the IDs of the last ranking's events that have a report up to one of
-// some cuts, by producer, which no earlier ranking after a given step has counted.
-func (f *Fold) NotCountedSince(step uint64, cuts map[string]uint64) map[string]bool {
-	last, events := f.unlabelled, map[string]bool{}
+// NotCountedSince returns how many reports each of the last ranking's events has, by its ID, that are up to one of
+// some cuts, by producer, and that no earlier ranking after a given step has counted.
+func (f *Fold) NotCountedSince(step uint64, cuts map[string]uint64) map[string]uint64 {
+	last, events := f.unlabelled, map[string]uint64{}
 	for i, members := range last.members {
 		producer := last.record.Producers[i]
 		labels := f.labelsOf(producer).bySeq
@@ -11,7 +11,7 @@ func (f *Fold) NotCountedSince(step uint64, cuts map[string]uint64) map[string]b
 			id := last.scheme.Events[m.Event].ID
 			countedSince := m.Seq < uint64(len(labels)) && uint64(labels[m.Seq].step) > step
 			if m.Seq <= cuts[producer.ID] && !countedSince && last.snapshot.Plan.Scores[id] > 0 {
-				events[id.String()] = true
+				events[id.String()]++
 			}
 		}
 	}

@@ -2,6 +2,8 @@ package central
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"crest/internal/model/ranking"
@@ -21,7 +23,11 @@ func TestOneRankingAfterAStepCountsAnEventsEarlierReportsForGood(t *testing.T) {
 			t.Fatal(err)
 		}
 		const since = 2
-		if got := fold.NotCountedSince(since, map[string]uint64{"p1": 5}); (len(got) == 1) != (i <= since) {
+		var want []uint64
+		if i <= since {
+			want = []uint64{5}
+		}
+		if got := fold.NotCountedSince(since, map[string]uint64{"p1": 5}); !slices.Equal(slices.Collect(maps.Values(got)), want) {
 			t.Errorf("after step %d: %v", i+1, got)
 		}
 		if got := fold.NotCountedSince(since, nil); len(got) > 0 {

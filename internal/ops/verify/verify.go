@@ -189,7 +189,7 @@ func (a *audit) check(record *ranking.Step) error {
 		if err = check(got, &outcome.Ranking); err != nil {
 			// Another version may have read its reports otherwise, so this one cannot tell where it counted them.
 			unsure := a.fold.NotCountedSince(a.earlierSteps, a.earlierCuts)
-			if len(unsure) > 0 && check(withoutMovesTo(unsure, *got), withoutMovesTo(unsure, outcome.Ranking)) == nil {
+			if len(unsure) > 0 && check(got, withUnsureMovesOf(got, outcome.Ranking, unsure)) == nil {
 				a.earlier++
 				fmt.Fprintf(a.out, "skipped the moves of step %d: they are from where another version of crest counted the reports. The rest of its ranking is equal\n", record.Index)
 				return nil
@@ -203,17 +203,6 @@ func (a *audit) check(record *ranking.Step) error {
 		a.partial++
 	}
 	return nil
-}
-
-func withoutMovesTo(events map[string]bool, r ranking.Ranking) *ranking.Ranking {
-	without := func(moves []ranking.Move) []ranking.Move {
-		return slices.DeleteFunc(slices.Clone(moves), func(m ranking.Move) bool { return events[m.To] })
-	}
-	r.Moved, r.Districts = without(r.Moved), slices.Clone(r.Districts)
-	for i := range r.Districts {
-		r.Districts[i].Moved = without(r.Districts[i].Moved)
-	}
-	return &r
 }
 
 // fleetIn returns the sorted IDs of the cloudlets that an epoch must list. A ledger
