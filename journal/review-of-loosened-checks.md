@@ -1,0 +1,48 @@
+# Review of the checks that were loosened
+
+Between 2664c3bb and 21001be6, nineteen checks or promises were loosened, and none had an independent review. A model that wrote none of them read each commit and the code behind it.
+It asked one thing: can a wrong answer or a lost plea hide behind the excuse? Lateness that is named as such is neither.
+
+## Taken back
+
+Each has a unit test that plants the wrong answer.
+
+| Commit | What could hide | Now | Does crest pass? |
+|---|---|---|---|
+| cf9b77a7, 671ce375 | Any number of a flood's messages could vanish, if one later repeat had a row. So could a correction, a second tick, or a pin in the other half of a scene | The `more` of the later repeats must cover every message that has no row. Those three are no repeats | Yes. At 200 reports a second, with kills and cuts, 6 messages had no row, and the counts came to 6. Pins within 20 m of one scene are still not compared |
+| c8b91d7c, 6caa0ee7, d577b0e4 | One report from before an upgrade excused any `moved` into its event, with exit status 0 | [Only as many as there are such reports](bugs/bug-verify-excuses-any-moves.md) | The excuse is rare, and no real cluster was tried against the bound |
+| 35a009f3, f39b06ea | A caller's word at another cloudlet, if her row had been closed over three hours before and a message had reopened it since | It is owed once that message has had ten minutes without a fault | Yes, in `alarm.TestACallerIsFollowedElsewhereAgainOnceHerOwnWordHasReopenedHerRow`, which fails if the hub ignores the reopening. No simulation of over three hours was run |
+| 92a4d53f, f39b06ea | A hub that stops at every start while its disk is full, and so takes no calls | It may stop once, which frees its reserve. It may stop again only if another fault of its own ended within an epoch and 10 s before | Yes, in ten seeds of full disks, eight of them with surges and other faults. With the reserve taken out of crest, the first seed fails |
+| 88abb3f7 | A report that comes back to a new disk, and loses too little of its value | Its value is bounded from above too, by when it was first saved or last counted at a carrier | No fault of the torture brings that about. `custody.TestAReportThatHasCountedNeverGainsValueByComingHome` covers the product. A report that comes back with no `aged` at all still passes the judge |
+| ca5de797 | The deleted test was of a function that is gone, but nothing then showed that a hub leads on by itself once the others are removed | `consensus.TestAHubGoesOnLeadingOnceEveryOtherIsRemovedAndTurnedOff`, which fails if a lone voter needs a lease | Yes |
+
+## A wrong answer that stays
+
+6b3275ed deleted four tests of closings. The cases of three are in `rulings.TestOnlyNewPeopleLiftAClosingWhereverTheyCorrectTheirReports`. The fourth came back in a weaker form, which *requires* that
+up to twice a closing's reporters, known only by their corrections, bring nothing back. The hub cannot tell them from the earlier reporters, but it could say so, and does not.
+`rulings.TestAFewWhoAreKnownOnlyByCorrectionsAreNotPassedOverInSilence` asks for a row or an announcement, and is marked `correctors-leave-event-closed`.
+
+1cadfae3 moved six wrong answers to "cannot tell apart". That changed a list and no check. They are still wrong answers, and most have a safer side than the one that crest takes.
+
+## Left as they are
+
+| Commit | Excuse | Why it stays |
+|---|---|---|
+| 44208728 | The 5 s yield to a hub that is short of CPU | Only the promise is weaker. The judge still holds a starved leader to 10 s. No late ranking can refute the promise as it is worded |
+| 92a4d53f, f39b06ea | After two reboots without a link, reports count an epoch late | It needs both power cuts, a report between them, and no ranking that counts the cloudlet meanwhile. Every ranking is still recomputed for its cuts, and `counted` still owes each report |
+| 33eb27d5, 8a7a7ae5 | A ruled split is announced again | The ranking must have that very move, and no scene may take another ID by it. The announcement is needless, but true |
+| 33eb27d5 | The operator accepts a clone's loss twice | A forgotten acceptance keeps the cloudlet named as `data-lost`, which is no wrong answer. `rounds.TestACloudletCountsOnlyIfItsLastLossWasAccepted` checks both ways, and `checkClones` forbids counting before the first acceptance |
+| f39b06ea | A tick has no deadline on 12,000 bytes, around faults, or with slack | `called` still owes the call, so only lateness hides. **But some does:** with `--seed 2 --hubs 3 --faults hub-full-disk`, a tick on 12,000 bytes was not shown after 5 s, with no fault near. The promise names no such limit |
+| e48093a4 | A second carrier's copies count only once they are brought together | Those rankings are partial, and `in_transit` is checked |
+| 1f213eca | A provisional ranking follows a later epoch's ruling | Its step names the ruling, and it is recomputed by that. A hub's own ranking may not |
+| e2690b3a | A tick is sought a second time | The second search wants the very receipt in the row's history. It is late only by one request, and a hub that is slow by a fault excuses the tick anyway |
+| 219a767c, a9a427a7 | A planted bug removes two mechanisms | With only the first removed, `strays.TestTheNewerCorrectionWinsThoughACopyLacksItsTime` and `TestOneVersionCountsAlthoughLogsAreCarriedAbout` fail |
+| bf794e7b, 51d71797, f39b06ea | A 404 for a muted sender's photo; a query that ends as its hub is killed; no `last_known` for a ranked event | Each is a refusal or is right, and each needs its very cause |
+| f783a5e5, 190623da, 72c89e11 | Old probes take turns; a "no" need not zero a plea's chance; a cut ends sooner | Only a run of over 80 epochs has old probes. The answered row must still be last, and leave the count. The cut now ends while the manual still owes its revision |
+| 81998120 | A briefing may leave rows out | `board.TestARegionsBriefingHasTwoPagesAndCountsTheRest` requires that the rows shown and those counted as left out add up |
+
+## Wrong guesses
+
+- The excuse for a full disk looked unused, since a hub keeps a reserve. A hub stopped at each of ten sudden full disks: it looks at its disk every 5 s, and a write came first. It is the restart that keeps the promise.
+- The first bug that was planted for the lone leader went unnoticed. It was in the time that the status shows, and not in the lease.
+- The run with the flood raised `called` three times, and that was no flood. A sender's "Fire at X", from up to 33 s before her call, had a row of its own among the possible pleas, and did not join her call's. That was not traced here.
