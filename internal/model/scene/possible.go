@@ -36,13 +36,18 @@ func (v *version) mayPlead() bool {
 // wasTakenUpAlone reports whether a commander has taken a possible plea up before its sender's earlier call had come. That call must not get its team.
 func (v *version) wasTakenUpAlone() bool {
 	isFiled := func(m Mark) bool { return m.As == call.Filed }
-	return call.IsDoubt(v.Kind) && v.wasTakenUp(math.MaxUint64) && !slices.ContainsFunc(v.Marks, isFiled)
+	return call.IsDoubt(v.Kind) && v.takenUp() != never && !slices.ContainsFunc(v.Marks, isFiled)
 }
 
-// wasTakenUp reports whether a decision before a Unix millisecond has done more with a possible plea than to close it.
-func (v *version) wasTakenUp(before uint64) bool {
-	return slices.ContainsFunc(v.Marks, func(m Mark) bool { return m.As == call.Apart && m.State != call.Closed && m.Order < before })
+// takenUp returns the Unix millisecond of the first decision that has done more with a possible plea than to close it, or never.
+func (v *version) takenUp() uint64 {
+	if i := slices.IndexFunc(v.Marks, func(m Mark) bool { return m.As == call.Apart && m.State != call.Closed }); i >= 0 {
+		return v.Marks[i].Order
+	}
+	return never
 }
+
+const never = math.MaxUint64
 
 // becomePossiblePlea has it say Danger from here on, and gives it the one fact that cloudlets read only in a call.
 func (v *version) becomePossiblePlea() {
@@ -55,17 +60,17 @@ func (d *draft) isOnlyPossible() bool { return d.hasPossiblePlea && d.Calls == 0
 
 func (h *household) hasCalled() bool { return !h.draft.isOnlyPossible() }
 
-func (d *draft) wasTakenUp(before uint64) bool {
-	return slices.ContainsFunc(d.messages, func(v *version) bool { return v.home == d && v.possiblePlea && v.wasTakenUp(before) })
+func (d *draft) addPossiblePlea(v *version) {
+	d.hasPossiblePlea, d.takenUp = true, min(d.takenUp, v.takenUp())
 }
 
 // isAttended reports whether a row has a call, or a commander has taken it for one.
-func (d *draft) isAttended() bool { return !d.isOnlyPossible() || d.wasTakenUp(math.MaxUint64) }
+func (d *draft) isAttended() bool { return !d.isOnlyPossible() || d.takenUp != never }
 
 // showToEarlier takes a message that is filed among possible pleas, whose list may go unread for hours. It is also shown in a row of its
 // sender's that commanders have in hand, or else in the last one, if it may move that household. After a call, it would be filed there.
 func (v *version) showToEarlier(known []*household) {
-	isInHand := func(h *household) bool { return h.hasCalled() || h.draft.wasTakenUp(v.moment.Milli) }
+	isInHand := func(h *household) bool { return h.hasCalled() || h.draft.takenUp < v.moment.Milli }
 	if v.early || v.previous != nil || !v.possiblePlea && isInHand(v.home.household()) {
 		return
 	}
@@ -108,12 +113,13 @@ func (d *draft) isVouchedFor() bool {
 
 // keepApart stops a possible plea from joining another row of its own sender's by their address and contact. The rules for calls have parted the two.
 func (s *sorter) keepApart(parts []Part) {
-	signs := map[uint64]int{}
-	for i := range parts {
-		signs[parts[i].Sign]++
+	signs, isNew := map[uint64]int{}, map[uint64]bool{}
+	for i, d := range s.drafts {
+		sign := parts[i].Sign
+		signs[sign], isNew[sign] = signs[sign]+1, isNew[sign] || !d.first.Unfollowed
 	}
 	for i, d := range s.drafts {
-		if d.hasPossiblePlea && !d.first.Unfollowed && signs[parts[i].Sign] > 1 {
+		if sign := parts[i].Sign; d.hasPossiblePlea && signs[sign] > 1 && isNew[sign] {
 			parts[i].Joins = false
 		}
 	}

@@ -161,10 +161,11 @@ func TestAYesMovesNoMessageAndNoDecision(t *testing.T) {
 func TestAPossiblePleaWithATeamIsFollowedAndKeepsThatToItself(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newConversation(t)
-		plea := *c.write(twoHouses, possiblePlea)
+		c.write(twoHouses, possiblePlea).Unfollowed = rapid.Bool().Draw(t, "before an upgrade")
+		plea := c.sent[0]
 		c.decide(c.rowOf(plea.Key), call.Acknowledged)
 		c.goOn(twoHouses, address, remark, realCall, possiblePlea)
-		if rapid.Bool().Draw(t, "an earlier call comes late") {
+		if !plea.Unfollowed && rapid.Bool().Draw(t, "an earlier call comes late") {
 			c.sent = append(c.sent, with(asCall(at("#9 elm", plea)), func(m *scene.Message) {
 				m.Producer, m.Key, m.Received = "p2", 9999, m.Received.Add(-time.Minute)
 				m.AboutSenderOnly = false
@@ -219,6 +220,27 @@ func TestANewEmergencyHasNothingOfYesterdaysRow(t *testing.T) {
 		}
 		if len(shown) != len(c.sent)-old {
 			t.Fatalf("the new rows %q lack some of %d messages", filing(rows, 0), len(c.sent)-old)
+		}
+	})
+}
+
+// A row of yesterday's that nobody closed keeps its sender's words coming, and those have no better row than the closed one.
+func TestAWordThatReopensYesterdaysRowLeadsNoCallIntoIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newConversation(t)
+		c.write([]string{"#9 elm"}, realCall)
+		c.sent[0] = at("#9 elm", c.sent[0])
+		c.write([]string{"#7 elm"}, address)
+		c.decide(c.rows()[0], call.Closed)
+		c.second += 20 * 3600
+		word := c.write(twoHouses, address, remark).Key
+		c.second += 600
+		plea := c.write(twoHouses, realCall, possiblePlea).Key
+		if row := c.rowOf(plea); row.Heading.Place == "#9 elm" || len(row.Decisions) > 0 {
+			t.Fatalf("the new row is %+v", row)
+		}
+		if old := c.rows()[0]; old.State() != call.Open || old.Latest != word {
+			t.Fatalf("the old row is %+v", old)
 		}
 	})
 }

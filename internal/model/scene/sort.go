@@ -33,6 +33,10 @@ type draft struct {
 	// standing counts its calls and possible pleas that have not been ended by a correction.
 	standing        int
 	hasPossiblePlea bool
+	// takenUp is the earliest of its possible pleas'.
+	takenUp uint64
+	// wasOver means that it has got a word only as a last resort. That reopens it, but no new plea joins it.
+	wasOver bool
 	// passed means that its device may have passed to someone else since the last message that was surely this household's.
 	passed bool
 	// roamed means that its device has written at several cloudlets.
@@ -234,8 +238,12 @@ func (s *sorter) take(v *version) {
 			corrected, replacesCall = nil, false
 		}
 	}
+	if isLastResort := corrected == nil && says != call.Danger && !v.Unfollowed && !v.early && d.longOver(v); isLastResort {
+		d.wasOver = true
+	}
 	d.file(v, as, v.Says)
-	if v.home = d; d.isOnlyPossible() && !v.isCall() || v.possiblePlea && v == d.first {
+	v.home = d
+	if d.isOnlyPossible() && !v.isCall() || v.possiblePlea && v == d.first {
 		v.showToEarlier(s.currentHouseholds(v))
 	}
 	d.hear(v, corrected, plain)
@@ -249,7 +257,8 @@ func (s *sorter) take(v *version) {
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
 	}
-	if s.alertOtherRows(v); d.isOnlyPossible() {
+	s.alertOtherRows(v)
+	if d.isOnlyPossible() {
 		s.beforeCall = append(s.beforeCall, v)
 	} else if v.isCall() {
 		s.showBeforeCall(v)
@@ -272,7 +281,7 @@ func (v *version) replace() (corrected *version, wasCall bool) {
 
 // begin makes the part that a message heads.
 func (s *sorter) begin(v *version, as call.Role) *draft {
-	d := &draft{first: v, head: v, placed: v, named: v}
+	d := &draft{first: v, head: v, placed: v, named: v, takenUp: never}
 	d.Row, d.Flood = cmp.Or(v.Row, RowOf(call.Ref{Key: v.Key, As: as})), v.Flood
 	if v.Plight.Signs&plight.Dying != 0 {
 		s.dying++
@@ -392,8 +401,9 @@ func (d *draft) addCall(v, corrected *version) {
 	if corrected == d.head || d.standing == 1 && !d.shared() || d.isOnlyPossible() && v.isCall() {
 		d.head = v
 	}
-	if d.Flood = d.Flood && v.Flood; v.possiblePlea {
-		d.hasPossiblePlea = true
+	d.Flood = d.Flood && v.Flood
+	if v.possiblePlea {
+		d.addPossiblePlea(v)
 		return
 	}
 	d.Calls = max(d.Calls+v.newCalls(), 1)
@@ -410,6 +420,7 @@ func (d *draft) addCall(v, corrected *version) {
 // noteCalled makes a row the newest that its sender has called about.
 func (s *sorter) noteCalled(d *draft, v *version) {
 	s.noteCall(v)
+	d.wasOver = false
 	if v.House != "" {
 		s.byHouse[v.House] = d
 	}
@@ -423,7 +434,7 @@ func (s *sorter) households(v *version) []*household {
 	if s.sender == 0 || len(s.called) == 0 || v.Says == call.Danger {
 		return found
 	}
-	if last := s.called[0]; !last.isOnlyPossible() && last.longOver(v) {
+	if last := s.called[0]; !last.isOnlyPossible() && (last.wasOver || last.longOver(v)) {
 		found = slices.Insert(found, 0, last.household())
 	}
 	if v.Says == call.AllClear { // Its cloudlet has judged only the calls.
@@ -442,7 +453,7 @@ func (s *sorter) currentHouseholds(v *version) (found []*household) {
 		drafts = append(slices.Clip(drafts), d)
 	}
 	for _, d := range drafts {
-		if !d.longOver(v) {
+		if !d.wasOver && !d.longOver(v) {
 			found = append(found, d.household())
 		}
 	}
@@ -460,7 +471,7 @@ func (d *draft) longOver(v *version) bool {
 	repliesToADecision := slices.ContainsFunc(last.Marks, func(m Mark) bool {
 		return m.Order < v.moment.Milli && v.moment.Milli-m.Order <= uint64(call.FollowFor.Milliseconds())
 	})
-	isUnattended := d.isOnlyPossible() && !d.wasTakenUp(v.moment.Milli)
+	isUnattended := d.isOnlyPossible() && d.takenUp >= v.moment.Milli
 	return (isUnattended || d.closedBefore(v)) && !repliesToADecision
 }
 

@@ -59,7 +59,8 @@ func (s *sorter) followUnfollowed() {
 		for ; last.next != nil && last.next.home == d; last = last.next {
 			last.ofCall, last.inDoubt = true, true
 		}
-		last.ofCall, last.inDoubt, v.possiblePlea, d.hasPossiblePlea = true, true, true, true
+		last.ofCall, last.inDoubt, v.possiblePlea = true, true, true
+		d.addPossiblePlea(v)
 		if last.upholds = v.weighs(); last.upholds {
 			d.standing++
 		}
