@@ -6,3 +6,5 @@
 - **Fix:** Once a sender's rows are all long over, the words before a call or a possible plea wait for it, as those of a new sender do. A possible plea that nobody took up is over after three hours too.
 - **Test:** `scene.TestANewEmergencyHasNothingOfYesterdaysRow`.
 - **Cost:** A possible plea over three hours after a closing has its own row among the calls, without the old address. `same_sender` leads to that.
+
+Reading the fix showed a second way. If any row of yesterday's was still open, a word more than five minutes before the call still reopened the old row. It still does, since it needs some row, but no plea joins a row after that: `TestAWordThatReopensYesterdaysRowLeadsNoCallIntoIt`.

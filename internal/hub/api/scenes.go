@@ -254,6 +254,13 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 		Urgency: gravest.Urgency, Reasons: gravest.Reasons, People: gravest.People, Received: time.UnixMilli(int64(found.Oldest.Since)).UTC(),
 		State: call.Acknowledged, Report: found.Report, News: found.News,
 	}
+	if found.PlacedBy != nil {
+		closed, err := s.rowOf(found.PlacedBy, nil, reader, now)
+		if err != nil {
+			return nil, err
+		}
+		shown.Location, shown.PrecisionM, shown.AtCloudlet = closed.Location, closed.PrecisionM, false
+	}
 	if len(members) > 1 && !reader.Role.Redacted() {
 		shown.addPlights(found.Scene, gravest)
 	}

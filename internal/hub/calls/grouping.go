@@ -307,29 +307,34 @@ func placedMember(r *row, q *quoter, h *homes) *scene.Member {
 	return m
 }
 
-// spotOf leaves the position to its caller.
-func spotOf(r *row, q *quoter) (s scene.Spot) {
-	heading := r.Shown(q.quote)
-	if s.ErrorM = heading.PrecisionM; heading.Name != "" && (heading.House != "" || isNameOf(heading.Name, heading.Place)) {
+// namesOf gives only a spot's House and Building, and the parts of the former.
+func namesOf(heading *scene.Message) (s scene.Spot, house feature.House) {
+	if heading.Name != "" && (heading.House != "" || isNameOf(heading.Name, heading.Place)) {
 		s.Building = hashOf("building", heading.Name)
 	}
-	if heading.House == "" && s.Building == 0 {
-		return s
-	}
-	named := &q.quote(r.Named).Call
-	s.Beside = !r.Shared() && streets.IsBeside(named)
-	house := feature.House{Street: heading.House} // A crossing has no parts.
+	house.Street = heading.House // A crossing has no parts.
 	if feature.IsHouse(heading.House) {
 		house = feature.HouseOf(heading.House)
 	}
 	if heading.House != "" {
 		s.House = hashOf("house", address.Number(house), house.Street)
 	}
-	town := heading.Area
+	return s, house
+}
+
+// spotOf leaves the position to its caller.
+func spotOf(r *row, q *quoter) scene.Spot {
+	heading := r.Shown(q.quote)
+	s, house := namesOf(&heading)
+	if s.ErrorM = heading.PrecisionM; s.Key() == 0 {
+		return s
+	}
+	named, town := &q.quote(r.Named).Call, heading.Area
 	if town == heading.Name {
 		town = ""
 	}
 	typed := address.Of(named)
+	s.Beside = !r.Shared() && streets.IsBeside(named)
 	s.Rest, s.Qualifiers = standFor(house.Direction, typed.Rest), [...]uint32{standFor(typed.Postcode), standFor(house.Sort), standFor(town)}
 	return s
 }

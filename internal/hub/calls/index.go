@@ -39,6 +39,8 @@ const (
 	changedTable = 'v' // a log by Counts.Version: the row that changed then, or the ID that ended
 	sievesTable  = 'x' // some turns: a filter of their rows' words
 
+	closedPlacesTable = 'i' // house or building, row: its turn, if it was closed with an exact position
+
 	repliesTable = 'a' // hash of a cloudlet, list, post: a reply to some of its messages
 	noticesTable = 'N' // a cloudlet's ID: its notice
 	postedTable  = 'J' // a notice's key: nothing

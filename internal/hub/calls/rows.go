@@ -225,6 +225,7 @@ func (ed *editor) save(e *edit) {
 		e.Retold = uint64(restored.UnixMilli())
 	}
 	ed.triage(e, &heading, history(false))
+	ed.noteClosedPlace(e.row, &heading)
 	ed.noteChange(e)
 	ed.count(e.row, 1)
 }

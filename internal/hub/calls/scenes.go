@@ -75,6 +75,8 @@ type FoundScene struct {
 	Guests []uint64
 	// Nearby are scenes that may be the same place. In a list, it has only those with a team.
 	Nearby []*scene.Scene
+	// PlacedBy, unless nil, is a closed row at the same place that has the position which its members lack.
+	PlacedBy *scene.Member
 }
 
 // ScenePage is some scenes, the gravest first.
@@ -148,7 +150,7 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 				if s := &order[i]; !keeps(s) {
 					continue
 				} else if len(page.Scenes) < q.Limit {
-					page.Scenes = append(page.Scenes, g.found(s.Scene, true))
+					page.Scenes = append(page.Scenes, g.placed(x, g.found(s.Scene, true)))
 				} else {
 					page.Next = sceneBookmark{b.began, s.Rank}.String()
 				}
@@ -238,7 +240,7 @@ func (r *Register) Scene(id string) (found FoundScene, _ error) {
 			if s == nil {
 				return ErrNoScene
 			}
-			found = g.found(s, false)
+			found = g.placed(x, g.found(s, false))
 			return nil
 		})
 	})

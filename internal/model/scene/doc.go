@@ -161,6 +161,8 @@
 // km, a good pin on the same spot, or a call that may be the same household's. If either has no good position, the 20 km are 200,
 // since its sender may have fled.
 //
+// A scene without an exact position has that of a closed row which would be in it, unless two of those disagree.
+//
 // A scene's card quotes the message with the gravest sign, and gives the reasons of all its households: one with 2 people and
 // one with 3 children make "3 people or more", since both may speak of the same people. Waits are counted in steps of 10 s. The
 // ID `S-p1-4` is that of its oldest call, `C-p1-4`, so it changes when that call is closed.

@@ -171,3 +171,13 @@ func (s *Scene) Plight() (worst plight.Plight, counted int) {
 func (s *Scene) ByUrgency(now time.Time) []*Member {
 	return slices.SortedFunc(slices.Values(s.Members), func(a, b *Member) int { return a.RankAt(now).Compare(b.RankAt(now)) })
 }
+
+// LacksPosition reports whether it has a house or a building, and no member with an exact position.
+func (s *Scene) LacksPosition() bool { return s.Anchor().Key() != 0 && !s.Anchor().isExact() }
+
+// WasPlacedBy reports whether a closed row has an exact position, and would be among its members.
+func (s *Scene) WasPlacedBy(closed *Member) bool {
+	at := s.Anchor()
+	contradicts := func(m *Member) bool { return m.Key() == at.Key() && !m.takes(&closed.Spot) }
+	return closed.isExact() && closed.Key() == at.Key() && closed.District == at.District && !slices.ContainsFunc(s.Members, contradicts)
+}

@@ -86,7 +86,7 @@ func (s *Set) enter(e *entry) {
 	if e.host = s.hostOf(e.Member); e.host != nil {
 		lead = e.host
 	}
-	if e.in = (bucketKey{lead.key(), 0, lead.District, lead.Anywhere}); e.in.key == 0 {
+	if e.in = (bucketKey{lead.Key(), 0, lead.District, lead.Anywhere}); e.in.key == 0 {
 		e.in.row = lead.Row
 	}
 	if s.buckets[e.in] == nil {
@@ -176,7 +176,7 @@ func (s *Set) Member(row uint64) *Member {
 
 // At returns the scene at the place of a row that is not in the set, or nil.
 func (s *Set) At(m *Member) *Scene {
-	b := s.buckets[bucketKey{m.key(), 0, m.District, m.Anywhere}]
+	b := s.buckets[bucketKey{m.Key(), 0, m.District, m.Anywhere}]
 	if b == nil {
 		return nil
 	}

@@ -40,8 +40,8 @@ type Spot struct {
 	Cloudlet string
 }
 
-// key is the same for all rows that may be in one scene by their own words. It is 0 if a row names no place of its own.
-func (s *Spot) key() uint64 {
+// Key is the same for all rows that may be in one scene by their own words. It is 0 if a row names no place of its own.
+func (s *Spot) Key() uint64 {
 	if s.Beside {
 		return 0
 	}
