@@ -34,3 +34,9 @@ The index sorts a journal again by today's rules. Two ways were open:
 I chose the second, since an upgrade in a storm must not reopen a day's closed calls. Each message of format 8 is marked, and an old possible plea becomes a household with its sender's next message. So a row that 21001be6 had already joined wrongly stays so.
 
 The check is a journal that 21001be6's own reader and sorter made from random conversations. The fixture has 500 messages and 189 rows, which are the same in every field, as are the counts and the list's version.
+
+Six more such journals, of 1,000 messages and about 380 rows each, were compared once, and were the same too.
+
+## What the simulator found afterwards
+
+At 200 reports a second, 3 of 6,116 callers had a word from just before their call only among the possible pleas. I had left crowds out of the rows that show such words, to keep a crowd's row short. A bystander's first "Fire at the school" is just such a word. Crowds show them now, as they did before: `TestAllThatACallerWritesAroundACallIsAmongTheCalls`.

@@ -74,7 +74,7 @@ func (v *version) showToEarlier(known []*household) {
 	if v.early || v.previous != nil || !v.possiblePlea && isInHand(v.home.household()) {
 		return
 	}
-	others := slices.DeleteFunc(known, func(h *household) bool { return h.draft == v.home || h.draft.shared() })
+	others := slices.DeleteFunc(known, func(h *household) bool { return h.draft == v.home })
 	if i := slices.IndexFunc(others, isInHand); i >= 0 {
 		v.alsoIn = append(v.alsoIn, others[i].draft)
 	} else if v == v.home.first && len(others) > 0 && others[0].elsewhere(v) && v.Persons.AreAmong(&others[0].Persons) {
@@ -83,10 +83,10 @@ func (v *version) showToEarlier(known []*household) {
 }
 
 // showBeforeCall has a call's row show what its sender has lately written in rows without a call. It may be the start of that call.
-func (s *sorter) showBeforeCall(v *version) {
+func (s *sorter) showBeforeCall(v *version, d *draft) {
 	for _, earlier := range s.beforeCall {
-		if isRecent(earlier.Received, v) && !v.home.shared() {
-			earlier.alsoIn = append(earlier.alsoIn, v.home)
+		if isRecent(earlier.Received, v) {
+			earlier.alsoIn = append(earlier.alsoIn, d)
 		}
 	}
 	s.beforeCall = nil

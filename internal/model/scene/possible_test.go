@@ -244,3 +244,25 @@ func TestAWordThatReopensYesterdaysRowLeadsNoCallIntoIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAllThatACallerWritesAroundACallIsAmongTheCalls(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newConversation(t)
+		c.goOn(twoHouses, address, remark, possiblePlea)
+		if plea := c.write(twoHouses, realCall); rapid.Bool().Draw(t, "as a bystander") {
+			plea.Where, plea.Crowd, plea.Event = call.Where{}, true, 7
+		}
+		c.goOn(twoHouses, address, remark, possiblePlea)
+		listed := map[uint64]bool{}
+		for _, row := range c.rows() {
+			for _, it := range row.History {
+				listed[it.Key] = listed[it.Key] || row.Calls > 0
+			}
+		}
+		for _, m := range c.sent {
+			if !listed[m.Key] {
+				t.Fatalf("message %d is in no call's row among %q", m.Key, filing(c.rows(), 0))
+			}
+		}
+	})
+}

@@ -176,6 +176,7 @@ func (s *sorter) takeCall(v *version) {
 		d := s.crowdOf(v)
 		d.Cleared = false
 		s.noteCalled(d, v)
+		s.showBeforeCall(v, d)
 	} else {
 		s.take(v)
 	}
@@ -261,7 +262,7 @@ func (s *sorter) take(v *version) {
 	if d.isOnlyPossible() {
 		s.beforeCall = append(s.beforeCall, v)
 	} else if v.isCall() {
-		s.showBeforeCall(v)
+		s.showBeforeCall(v, d)
 	}
 }
 
