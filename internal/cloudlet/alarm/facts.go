@@ -2,11 +2,13 @@ package alarm
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/cloudlet/sms"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 )
 
@@ -43,6 +45,25 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 	if !isCall || c.OnlyPlaceOrContact { // Such a plea may only add to a call.
 		r.addLaterFacts(c, got, of)
 	}
+	if c.Place != "" && c.Listed == "" && (c.Language == call.Foreign || c.Ticked && c.House == "" && r.mayHideAPlea(got)) {
+		r.dropGuessedName(c, got)
+	}
+}
+
+// dropGuessedName is for a text in an unknown language, whose first words the reader takes for a name. That must not part
+// the text from its address, title a scene or join two households. It stays a place if it names a sort of one, or is from the form's box.
+func (r reader) dropGuessedName(c *call.Call, got *reading) {
+	isSort := func(word string) bool {
+		return slices.ContainsFunc(r.Rules.Lexicon.Facilities, func(sort rules.Synonyms) bool { return sort.Name == word })
+	}
+	isSurePlace := func(p *feature.Phrase) bool {
+		return p.Text == c.Place && (p.Address || slices.ContainsFunc(strings.Fields(p.Names[0]), isSort))
+	}
+	isInBox := strings.Contains(strings.ToLower(got.Report.Place), strings.ToLower(c.Place))
+	c.Name = ""
+	if !isInBox && !slices.ContainsFunc(got.Phrases, isSurePlace) {
+		c.Place = ""
+	}
 }
 
 // addLaterFacts adds those that matter only after a call. of are the report's subjects, if it has a place or may be a plea.
@@ -68,9 +89,6 @@ func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 	}
 	if c.Language = call.Familiar; !got.Danger && r.mayHideAPlea(got) {
 		c.Language = call.Foreign
-	}
-	if nameIsAGuess := c.Language == call.Foreign && c.Listed == ""; nameIsAGuess { // It must not part the text from its address.
-		c.Name = ""
 	}
 }
 
