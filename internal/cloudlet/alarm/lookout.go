@@ -15,9 +15,10 @@ import (
 // a lookout reads from the other end, and puts each grave call in line at once. It looks at nothing else that the sender has written.
 
 const (
-	// The lookout leaves a new report to the scan for lookoutDelay, and then reads lookoutChunk at a time.
+	// The lookout leaves a new report to the scan for lookoutDelay, and then reads lookoutChunk at a time, or as many as have lookoutBytes of text.
 	lookoutDelay = 500 * time.Millisecond
 	lookoutChunk = 200
+	lookoutBytes = 32 << 10
 	// mostSpotted is more calls than a slow link carries in a minute.
 	mostSpotted = 5000
 )
@@ -89,17 +90,26 @@ func (a *Alarm) lookBack(s *session, unread *stretch) bool {
 		return false
 	}
 	after := unread.through - min(unread.through-first, lookoutChunk)
+	var chunk []store.Saved
+	size := 0
 	_ = store.ScanPastDamage(a.reports, after, unread.through, func(saved store.Saved) error {
-		a.sendAhead(s, saved)
+		chunk, size = append(chunk, saved), size+len(saved.Report.Text)
 		return nil
 	}, func(uint64) {})
+	for ; size > lookoutBytes && len(chunk) > 1; chunk = chunk[1:] {
+		after, size = chunk[0].Seq, size-len(chunk[0].Report.Text)
+	}
+	for _, saved := range chunk {
+		a.sendAhead(s, saved)
+	}
 	unread.through = after
 	return after > first
 }
 
-// sendAhead puts a report in line if it is a grave call that the scan has yet to reach. A correction waits for the scan, which knows what it corrects.
+// sendAhead puts a report in line if it is a grave call that the scan has yet to reach.
+// A correction is one if it is graver than any call that it corrects, as the yes to the question on danger is.
 func (a *Alarm) sendAhead(s *session, saved store.Saved) {
-	if !isMessage(&saved) || saved.Report.IsCorrection() || s.isFromBeforeCalls(&saved) {
+	if !isMessage(&saved) || saved.Report.Replaced || s.isFromBeforeCalls(&saved) {
 		return
 	}
 	r := a.reader()
@@ -107,7 +117,11 @@ func (a *Alarm) sendAhead(s *session, saved store.Saved) {
 	if got.muted || got.gravity() == call.Ordinary {
 		return
 	}
-	w := &word{says: call.Danger}
+	replaced, err := a.replacedBy(r, got)
+	if err != nil || replaced.samePlea || replaced.call != nil && replaced.call.gravity() <= got.gravity() {
+		return
+	}
+	w := &word{says: call.Danger, corrects: replaced.key}
 	c := r.callWith(got, w)
 	s.mu.Lock()
 	defer s.mu.Unlock()
