@@ -82,7 +82,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 		inUse := held.inUse(older, kept)
 		health.rules.Store(cmp.Or(inUse, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
 		health.words.Store(cmp.Or(inUse, own))
-		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), older, kept)
+		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), older, kept).SetUpWith(own)
 	}
 	responder := newResponder()
 	if m := cfg.Mirror; m != nil {
