@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"crest/internal/cloudlet/ranked"
+	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
@@ -35,6 +36,8 @@ type Line struct {
 	HereAt *report.Site `json:"here_at,omitempty"`
 	// Lapsed means that a ranking has counted it, and that it has left the window.
 	Lapsed bool `json:"lapsed,omitempty"`
+	// Seen means that a commander has acted on it as a call, so the hubs have had it.
+	Seen bool `json:"seen,omitempty"`
 }
 
 // ErrDamaged ends an export that has all but some damaged reports.
@@ -105,10 +108,11 @@ type exporter struct {
 	// unconfirmed gives the log's hash at the cuts of the epochs that a ranking may have counted unheard.
 	unconfirmed map[int64]uint64
 	offers      []ranked.Offer
+	replies     *replies.Box
 }
 
 func newExporter(log *store.Store, r *rules.Rules) *exporter {
-	e := &exporter{producer: log.Producer(), began: time.Now().UTC().Truncate(time.Millisecond), ranked: ranked.Load(log.Dir(), log)}
+	e := &exporter{producer: log.Producer(), began: time.Now().UTC().Truncate(time.Millisecond), ranked: ranked.Load(log.Dir(), log), replies: replies.Open(log.Dir())}
 	if r == nil {
 		return e
 	}
@@ -168,6 +172,7 @@ func (e *exporter) line(saved exported) *Line {
 	line := &Line{Digests: saved.photos, Line: workload.Line{
 		Report: saved.Report, Producer: e.producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 	}}
+	line.Seen = e.replies.StatusOf(line.Origin.ID, nil).Seen
 	line.Format = 0 // It only serves retries at this cloudlet.
 	if saved.Received.IsZero() {
 		line.Received = e.began

@@ -14,7 +14,6 @@ import (
 	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
-	"crest/internal/model/operation"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -166,8 +165,8 @@ func saveLines(ctx context.Context, log *store.Store, denials *denials, isGone f
 		if err == nil {
 			err = line.checkFor(log.Producer(), askOnce)
 		}
-		if operations, _ := log.Operations(); err == nil && operations.WasPlayed(operation.OfReport(&line.Report)) {
-			// It stays in its drill. A refusal would hold up the real reports of the same bundle.
+		if operations, _ := log.Operations(); err == nil && line.staysBehind(operations, denials.rules) {
+			// It stays in its operation. A refusal would hold up the real reports of the same bundle.
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusOK, Producer: log.Producer(), Origin: line.Origin.ID})
 			continue
 		}
