@@ -33,6 +33,17 @@ Before the switch is proposed, the next journal is sorted into an index in memor
 
 It then passed 10,000 cases.
 
+## What it costs
+
+`BenchmarkSwitch`, on 8 cores of a machine that was four times overloaded, so the wall times are high:
+
+| Open calls | Wall | CPU for reading | CPU for the check | Journal, before packing |
+|---|---|---|---|---|
+| 5,000 | 0.5 s | not measured | not measured | 283 bytes a call |
+| 50,000 | 11 s | 2.8 s | 2.5 s | 290 bytes a call |
+
+Most of the CPU is the store's lookups. Calls go on arriving meanwhile. The old way was not timed beside it. The command used to give up after 30 s, and now waits.
+
 ## A decision that overtakes the switch
 
 Entries that come while the switch is worked out are copied behind it. A reopening of a call that stays behind then names nothing.
@@ -63,6 +74,6 @@ The cost is that an actor who types "this is not a drill" is believed. That is t
 
 ## What is left
 
-- A fresh bundle from an away cloudlet still brings a purged real operation's reports back. The carrier would need that cloudlet's handover, and without it a plea that the hubs lack looks the same as a closed one.
+- A fresh bundle from an away cloudlet still brings back a purged operation's call, if that cloudlet never heard that a commander had acted on it. It looks like a plea that the hubs lack.
 - A disk that is lost in a later operation can give a new call the ID of a closed one from an earlier operation. Listing every used ID would add 8 bytes a call to one entry of the log.
 - Only the last `accept-clock` is remembered.

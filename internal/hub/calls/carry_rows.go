@@ -77,13 +77,14 @@ type cargo struct {
 	isChosen         map[uint64]bool
 	taken, rowsTaken map[uint64]bool
 	// fresh are the messages that the present load has, and untried its threads.
-	fresh   []*message
-	untried []uint64
+	fresh     []*message
+	untried   []uint64
+	isUntried map[uint64]bool
 }
 
 func newCargo(x index, choice Choice) *cargo {
 	type set = map[uint64]bool
-	c := &cargo{reader: newReader(x, choice.IsReal), isChosen: set{}, taken: set{}, rowsTaken: set{}}
+	c := &cargo{reader: newReader(x, choice.IsReal), isChosen: set{}, taken: set{}, rowsTaken: set{}, isUntried: set{}}
 	for line := range uint64(closedLine) {
 		for stored := range x.scan(key(linesTable, line), nil, false) {
 			var l listing
@@ -102,6 +103,7 @@ func (c *cargo) loads() (all [][]*message) {
 	for i, number := range c.chosen {
 		for c.takeRow(number); len(c.untried) > 0; {
 			t := c.thread(c.untried[0])
+			delete(c.isUntried, c.untried[0])
 			if c.untried = c.untried[1:]; !c.sortsAlike(t) {
 				for _, messageKey := range t.Keys {
 					c.takeMessage(messageKey)
@@ -136,8 +138,8 @@ func (c *cargo) takeMessage(messageKey uint64) {
 		c.takeMessage(tied)
 	}
 	for _, id := range m.Threads {
-		if !slices.Contains(c.untried, id) {
-			c.untried = append(c.untried, id)
+		if !c.isUntried[id] {
+			c.untried, c.isUntried[id] = append(c.untried, id), true
 		}
 		for _, p := range c.thread(id).Parts {
 			if c.isChosen[p.Row] || p.First == messageKey || slices.ContainsFunc(p.Items, func(it scene.Item) bool { return it.Key == messageKey }) {

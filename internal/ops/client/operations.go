@@ -21,7 +21,7 @@ func (c *Client) Operations(ctx context.Context) ([]operation.Listed, error) {
 // StartOperation is safe to repeat.
 func (c *Client) StartOperation(ctx context.Context, r operation.Request) (*operation.Listed, error) {
 	body, _ := json.Marshal(r) // That type always encodes.
-	return call[operation.Listed](ctx, c, request{method: http.MethodPost, path: "/v1/operations", body: body})
+	return call[operation.Listed](ctx, c.patient(), request{method: http.MethodPost, path: "/v1/operations", body: body})
 }
 
 // PurgeOperation is safe to repeat.
