@@ -41,8 +41,41 @@ up to twice a closing's reporters, known only by their corrections, bring nothin
 | f783a5e5, 190623da, 72c89e11 | Old probes take turns; a "no" need not zero a plea's chance; a cut ends sooner | Only a run of over 80 epochs has old probes. The answered row must still be last, and leave the count. The cut now ends while the manual still owes its revision |
 | 81998120 | A briefing may leave rows out | `board.TestARegionsBriefingHasTwoPagesAndCountsTheRest` requires that the rows shown and those counted as left out add up |
 
+## Changes to the judge from 21001be6 to d58ba414
+
+| Change | Verdict |
+|---|---|
+| An attached run excuses the moves of a cloudlet that left three tries in a row unanswered | Stays. Only where faults are unknown, and the ranking itself names the cloudlet in `moved_without` |
+| A retried plea may be taken for real until its cloudlet has said "exercise" | Stays. It only lets a drill's plea show as real, and excuses no missing one |
+| A ranking on demand knows a closed event's earlier reporters from the whole log | Right. The regular ranking is judged so, and the two must agree |
+| A crew's report may not spare a row without news; `aged` has a tighter bound | Stricter |
+
+## Tests that the fixes after d58ba414 changed
+
+Each was read in the diff, beside the code that it tests. Those that only gained cases, or follow a new signature, are left out.
+
+| Test | Verdict |
+|---|---|
+| `history.followsOn` | Looser, and right. A missed epoch is compared with its nearest ranking, as `step.Neighbours` does, and only within the window. The promise already spares what a lost ranking showed |
+| `consensus.sendSnapshot`, a helper | As strict. It now takes the path that hubs take. Its stalled transfer is truly under way, since the test's write blocks until parts have been accepted |
+| `ledger.asFormat6` | Stricter. It also clears the dialect, as those releases had none |
+| `outage.startADrillWithoutFar` | As strict. A restore now writes the trace, so it is deleted afterwards. No check changed |
+| `push.TestWhatIsNoNews` | Follows from the fix: a household that no push has named is news. The old case stays, for two that one push named |
+| `alarm.TestADoubtfulMessageHoursAfterItsSendersCallWasClosedIsShown` | Follows from the fix, and now names every row |
+| `alarm.TestNoPossiblePleaIsClosedWithAnotherHouseholds` | As strict. Every real text has its number as the contact |
+| Two tests of earlier words in `board/earlier_test.go` | Follow from the fix: a row leaves out only what has been read, so the row is acknowledged first |
+| `intake`'s mark `here-beats-a-place-in-words` | Deleted, and the same input is now a plain check in `answer_test.go` |
+| `sms.TestEachMessageThatTwilioGaveUpIsSavedOnce` | As strict for texts. It passes over the calls that unanswered questions now make. Each is saved with its text, so a second saving still shows |
+| `sms.TestTextsThatMayBeRetriesHaveOneTimeUnlessTheGatewayGivesTheirs` | As strict. Its text changed, and none of its checks |
+| `learn.TestAVagueReportCountsOnlyWhereOneEventIsTheTalk` | Follows from the fix. It had required the bug, that many vague reports count for nothing |
+| Four scenarios of `learn` with `bare` reports | **Weaker than the fix needs.** They required that such reports count for nothing, and then allowed either outcome, in any number of rows |
+| `calls.checkSeen`, `desk`'s test of a minority, the access point's test, and the simulator's check for contained panics | Stricter |
+
 ## Wrong guesses
 
 - The excuse for a full disk looked unused, since a hub keeps a reserve. A hub stopped at each of ten sudden full disks: it looks at its disk every 5 s, and a write came first. It is the restart that keeps the promise.
 - The first bug that was planted for the lone leader went unnoticed. It was in the time that the status shows, and not in the lease.
-- The run with the flood raised `called` three times, and that was no flood. A sender's "Fire at X", from up to 33 s before her call, had a row of its own among the possible pleas, and did not join her call's. That was not traced here.
+- The run with the flood raised `called` three times, and that was no flood. A sender's "Fire at X", from up to 33 s before her call, had a row of its own among the possible pleas, and was in no call's row, since that call was a crowd's.
+  It was a new bug, of "Sort a possible plea as a household like any other", and "Show a bystander's possible plea in the crowd's row" ended it. The same seed then raised no `called`.
+  It did raise two late ticks, with no fault near, at a cloudlet whose budget was 32,000 bytes for 5 s. Those are not traced. The command is
+  `crest-bench whole --seed 63003 --epoch 5s --epochs 12 --reports 1000 --cloudlets 3 --hubs 1 --faults kill,cut,hub-kill,flap`.
