@@ -72,12 +72,12 @@ func (s *server) answer(r *http.Request, q ranking.Query, latest *ranking.Rankin
 		}
 		return answer, nil
 	}
-	if s.Ask == nil {
-		return nil, fail(http.StatusBadRequest, "a ranking by kind or area, or of more than %d events, is made only of the running operation; leave out kind, bbox and k", rules.Settings.K)
-	}
 	// It spends the links' budgets, and ever smaller boxes would reveal the positions that redaction blurs.
 	if holderOf(r).Role < access.Commander {
 		return nil, fail(http.StatusForbidden, "a ranking by kind or area, or of more than %d events, needs the role %s; ask an admin for another token", rules.Settings.K, access.Commander)
+	}
+	if s.Ask == nil {
+		return nil, fail(http.StatusBadRequest, "a ranking by kind or area, or of more than %d events, is made only of the running operation; leave out kind, bbox and k", rules.Settings.K)
 	}
 	answer, err := s.Ask(r.Context(), q)
 	if err != nil {
