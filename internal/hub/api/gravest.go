@@ -18,7 +18,6 @@ import (
 
 const (
 	gravestScenes  = 5
-	gravestNews    = 3
 	worstDistricts = 3
 	// A scene's words can change while no count does, so the gravest are worked out again after this long.
 	gravestLife = 10 * time.Second
@@ -144,7 +143,7 @@ func (s *server) renewGravest(w *gravestWatch, byDistrict func() map[string]call
 	withNews := &scenePage{}
 	page, err := first(calls.Unowned, gravestScenes)
 	if err == nil && page.Counts.News > 0 {
-		withNews, err = first(calls.WithNews, gravestNews)
+		withNews, err = first(calls.WithNews, gravestScenes)
 	}
 	if err != nil {
 		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, WithNews: []graveScene{}, Districts: []string{}})

@@ -6,7 +6,8 @@
 //   - A tab keeps its token until it is closed. The header says STALE if a ranking is 10 s overdue, or the page has waited 4 s
 //     for data.
 //   - The alarm repeats every 5 s, on every page. A scene that only moves up makes no sound. Each unread message with
-//     a sign of danger sounds once it is among the three that Live lists for scenes with a team.
+//     a sign of danger sounds once it is among the five that Live lists for scenes with a team. So does any from a call with such
+//     a sign that had been closed.
 //   - A decision on calls is sent again for 8 s while the hubs change their leader.
 //   - Districts that share a name are shown with their IDs, and a notice must name one of them.
 //   - With a token for several districts, Live has the five gravest scenes of them all, and the ranking of the first.

@@ -214,3 +214,54 @@ func TestLiveQuotesGraveNewsFromASceneWithATeamAndSoundsForIt(t *testing.T) {
 	b.until("innerWidth === 390 && document.documentElement.scrollWidth <= innerWidth")
 	b.screenshot("news-phone.png")
 }
+
+func TestGraveNewsIsAsLoudWithATeamAsWithout(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	decide := func(number int, body string) {
+		region{&apitest.Region{Hub: h}}.post(t, fmt.Sprint("/v1/calls/C-p20-", number), body)
+	}
+	say := func(seq uint64, number int, text string, signs plight.Signs) {
+		word := apitest.Hurry(seq, house(number, h.Now(), plight.Plight{}), text)
+		word.Received, word.Plight.Signs = h.Now().Add(time.Duration(seq)*time.Millisecond), signs
+		h.Call("p20", word)
+	}
+	for n := 1; n <= 10; n++ {
+		if h.Call("p20", house(n, h.Now(), plight.Plight{Signs: plight.Trapped})); n <= 5 {
+			decide(n, `{"state": "acknowledged", "owner": "Boat 3"}`)
+		}
+	}
+	decide(5, `{"state": "closed"}`)
+	b := open(t, h, apitest.CommanderToken)
+	b.sees("#gravest", "5 scenes that nobody has")
+	rings := func(words string) {
+		t.Helper()
+		b.sees("#gravest li.ringing", words)
+		b.click("#sound", "Silence")
+		b.until("!$('#gravest .ringing')")
+	}
+
+	say(21, 1, "Thank you, we can see the boat", 0)
+	b.sees("#gravest", "we can see the boat")
+	say(22, 1, "My son is not breathing, he is still inside", plight.Dying)
+	rings("My son is not breathing")
+	b.until("$('#gravest li').innerText.includes('My son')")
+	b.screenshot("news-first.png")
+
+	// It adds to what is unread, although the gravest words stay the same.
+	say(23, 1, "The water is coming in", plight.Water)
+	rings("My son is not breathing")
+
+	// Nobody is on the way to a call that was closed.
+	say(24, 5, "The boat left without us", 0)
+	rings("The boat left without us")
+
+	// The fifth gravest sounds, as it does among the scenes that nobody has.
+	say(25, 2, "She is not breathing", plight.Dying)
+	rings("She is not breathing")
+	say(26, 3, "He is not breathing", plight.Dying)
+	rings("He is not breathing")
+	say(27, 4, "My leg is broken", plight.Hurt)
+	rings("My leg is broken")
+	b.screenshot("news-five.png")
+}

@@ -32,6 +32,7 @@ func elmStreet(t *testing.T) *apitest.Hub {
 func (b *tab) assign(owner string) {
 	b.t.Helper()
 	b.until("((input) => input && (input.value = %q))($('#question[open] [name=owner]'))", owner)
+	b.until("((list) => (list.onscroll(), list.scrollTop + list.clientHeight >= list.scrollHeight - 1 || void list.scrollBy(0, 60)))($('.covered'))")
 	b.click("#question button", "Assign")
 }
 

@@ -14,7 +14,7 @@ type News struct {
 	// Text is that of the gravest such message, or of the newest among equals. Received is its time.
 	Text     string
 	Received time.Time
-	// Plight is the gravest that any of them gives in each respect.
+	// Plight is the gravest that any of them gives in each respect. After a closing it is that of the whole row.
 	Plight plight.Plight
 }
 
@@ -36,6 +36,9 @@ func (q *quoter) newsOf(r *row, made []storedDecision) (news *News) {
 		if news.Plight = news.Plight.With(said); it.Speaks && (news.Text == "" || said.IsGraverThan(gravest)) {
 			news.Text, news.Received, gravest = m.Text, m.Received, said
 		}
+	}
+	if news != nil && returnOf(r, made).Reopened && !r.allClear() { // Its team has left, whatever the words say.
+		news.Plight = news.Plight.With(r.Plight)
 	}
 	return news
 }

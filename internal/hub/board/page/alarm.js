@@ -5,7 +5,6 @@ import { session } from "./session.js";
 
 const mutedKey = "crest-muted";
 export const listed = 5;
-export const listedNews = 3;
 const repeatMs = 5000;
 // A wait adds a point at a time. A scene that gains this many at once has had worse news.
 const worsening = 10;
@@ -17,10 +16,10 @@ const notes = [880, 660, 880, 660];
 const noteSeconds = 0.2;
 
 /**
- * Names a scene, or else its news, since each grave message must sound.
+ * Names a scene, or else its news, since each message that makes it graver must sound.
  * @param {GraveScene} s
  */
-const keyOf = ({ id, said }) => (said ? `${said.received} ${said.text}` : id);
+const keyOf = ({ id, said }) => (said ? `${said.received} ${said.urgency} ${said.text}` : id);
 
 export class Alarm {
   /** @type {AudioContext | undefined} A browser lets it start only once its user has touched the page. */

@@ -17,6 +17,8 @@ import { clock, cloudletName, count, districtName, duration, messageOf, navigati
 /** @typedef {import("./board.js").Board} Board */
 
 const mostNamed = 12;
+// A row has the unread ones among so many of a household's last messages.
+const mostUnreadShown = 50;
 const filterNames = ["q", "kind", "event", "district", "bbox"];
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
 const reports = { arrived: "Arrival reported", rescued: "Rescue reported", "nobody-found": "Nobody found, as reported" };
@@ -110,12 +112,15 @@ async function oneCall(board, argument) {
   /** @type {Call} */
   const c = await board.hub.get(`/v1/calls/${encodeURIComponent(id)}?through=${Number(through)}`);
   const older = Math.min(Number(through) || c.version, c.version) - c.history.length;
-  const hasOlder = older > (c.moved ?? 0);
+  const [hasOlder, hasNewer] = [older > (c.moved ?? 0), older + c.history.length < c.version];
+  const head = row(board, { ...c, history: [] }, 0);
+  if (hasNewer) head.querySelector(".actions")?.remove(); // A decision would count those as read.
+  const pages = present([hasNewer && link("#/calls/" + id, "‹ Newest"), hasOlder && link(`#/calls/${id}=${older}`, "Older ›")]);
   return {
     calls: [c],
     nodes: [
-      make("ol", "calls", row(board, { ...c, history: [] }, 0)),
-      card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), hasOlder && make("p", "", link(`#/calls/${id}=${older}`, "Older ›"))),
+      make("ol", "calls", head),
+      card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), pages.length > 0 && make("p", "", ...joined(pages, " · "))),
     ],
   };
 }
@@ -145,6 +150,23 @@ export function unheard(board, waiting, district) {
  * @param {Call} c
  */
 export const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - (c.history.some((p) => isHead(p, c)) ? 0 : 1), 0);
+
+/**
+ * Reports whether a row may leave out messages that no commander has read.
+ * @param {Call} c
+ */
+export const mayHideUnread = (c) => c.state === "open" && leftOut(c) > 0 && (c.crowd || c.flood || c.reporters > 1 || c.history.length >= mostUnreadShown);
+
+/**
+ * Adds one more page of its history to a row.
+ * @param {Board} board
+ * @param {Call} c
+ */
+export async function withEarlier(board, c) {
+  /** @type {Call} */
+  const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${c.version - c.history.length}`);
+  return { ...c, history: [...c.history, ...history] };
+}
 
 /**
  * @param {Board} board
@@ -266,42 +288,50 @@ function actions(board, c, earlier, scene) {
   const askToClose = (label, subject, more) =>
     ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { ...subject, id: c.id }, ({ note }) => set("closed", { note, ...more }));
   const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
-  // A decision says that its author has seen the whole history, so the question shows what the row does not.
-  const askToCloseOne = async () => {
-    if (earlier === 0) return askToClose("Close the call", { title: c.id, warning });
-    /** @type {Call} */
-    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${c.version - c.history.length}`);
-    const older = c.version - c.history.length - (c.moved ?? 0) - history.length;
-    const details = make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.map((p) => past(board, p)), ""),
-      older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`));
-    askToClose("Close the call", { title: c.id, warning, details });
-  };
+  const hidesUnread = earlier > 0 && mayHideUnread(c);
+  /**
+   * A decision says that its author has seen the whole history, so its question shows what the row does not.
+   * @param {string} label
+   * @param {boolean} needsEarlier
+   * @param {(details?: HTMLElement) => void} question
+   */
+  const informed = (label, needsEarlier, question) => button(label, () => (!needsEarlier ? question() : withEarlier(board, c).then(({ history }) => {
+    const older = c.version - (c.moved ?? 0) - history.length;
+    question(make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.slice(c.history.length).map((p) => past(board, p)), ""),
+      older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`)));
+  }, (error) => toast(messageOf(error)))));
+  /** @param {HTMLElement} [details] */
+  const acknowledge = (details) => (details
+    ? ask(board, { label: "Acknowledge", effect: "These messages then count as read." }, { title: c.id, details }, () => set("acknowledged"))
+    : decide(board, "Acknowledge", () => set("acknowledged")));
   const askToCloseAll = async () => {
     /** @type {Call} */
     const { sender_calls: all } = await board.hub.get("/v1/calls/" + c.id);
     const covered = `This closes ${count(all?.not_closed ?? 1, "call")}. Each may be another household, for whom one person has called.`;
     askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
   };
-  const note = () =>
-    ask(board, { label: "Add a note", effect: "Colleagues and the call's crew can read it. The call stays as it is.", fields: ["note"] }, { id: c.id, title: c.id }, async ({ note }) => {
+  /** @param {HTMLElement} [details] */
+  const note = (details) =>
+    ask(board, { label: "Add a note", effect: "Colleagues and the call's crew can read it. The call stays as it is.", fields: ["note"] }, { id: c.id, title: c.id, details }, async ({ note }) => {
       const { outcome } = await post({ note, ...sightOf(c) });
       toast(`The note on ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });
-  const answer = () =>
+  /** @param {HTMLElement} [details] */
+  const answer = (details) =>
     ask(board, { label: "Answer", effect: "Only this caller can read it, on their receipt, once it has reached their cloudlet. It cannot be taken back. Write in the caller's language.", fields: ["answer"] },
-      { id: c.id, title: c.id }, async ({ answer }) => {
+      { id: c.id, title: c.id, details }, async ({ answer }) => {
       const { outcome } = await post({ answer, ...sightOf(c), ...(c.state === "open" && { state: "acknowledged" }) });
       toast(`The answer to ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });
   // The form adds photos to a call without a word to the hub.
   const mayHavePhotos = c.has_photos || !!c.reporter;
   return [
-    c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
-    c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
+    c.state === "open" && Object.assign(informed("Acknowledge", hidesUnread, acknowledge), { className: "primary" }),
+    c.state !== "closed" && informed("Close", earlier > 0, (details) => askToClose("Close the call", { title: c.id, warning, details })),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
     c.state !== "closed" && !scene && button("Assign", () => assignScene(board, c.id, c)),
-    !c.crowd && (c.reporters === 1 || c.calls <= 1) && button("Answer", answer),
-    button("Note", note),
+    !c.crowd && (c.reporters === 1 || c.calls <= 1) && informed("Answer", hidesUnread, answer),
+    informed("Note", hidesUnread, note),
     mayHavePhotos && button(c.has_photos ? "Photos" : "Look for photos", () => showAlbum(board, c.id)),
     board.mayRuleAll && c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
     board.mayRuleAll && c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),

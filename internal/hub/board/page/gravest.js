@@ -1,6 +1,6 @@
 // The gravest scenes that nobody has, and the gravest news of the others, above the ranking.
 
-import { listed, listedNews } from "./alarm.js";
+import { listed } from "./alarm.js";
 import { addressOf } from "./districts.js";
 import { button, byId, isolated, joined, keyed, link, make, present, refill } from "./dom.js";
 import { assignScene } from "./scenes.js";
@@ -8,6 +8,9 @@ import { silentDistricts } from "./tally.js";
 import { count, districtName, duration } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
+
+// News that has no sign of danger gets only so many of the lines.
+const listedPlainNews = 3;
 
 /**
  * Fetches a district's. The stream has those of all of the reader's districts.
@@ -18,7 +21,7 @@ import { count, districtName, duration } from "./words.js";
 export async function fetchGravest(board, district) {
   /** @type {(show: string, limit: number) => Promise<ScenesPage>} */
   const first = (show, limit) => board.hub.get(`/v1/scenes?${new URLSearchParams({ show, district, limit: String(limit) })}`);
-  const [{ scenes, counts, partial = false }, withNews] = await Promise.all([first("unowned", listed), first("news", listedNews)]);
+  const [{ scenes, counts, partial = false }, withNews] = await Promise.all([first("unowned", listed), first("news", listed)]);
   return { scenes, with_news: withNews.scenes, districts: [], news: counts.news, unowned: counts.unowned, partial, district };
 }
 
@@ -59,7 +62,11 @@ export function showGravest(board, gravest) {
   renew("gravest-title", [make("h2", "", link(scenesAddress({ show: "unowned", district }), title)), ...notes]);
   const withDistrict = !district && board.districts.length > 1;
   renew("gravest-scenes", scenes.map((s) => line(board, s, withDistrict)));
-  renew("gravest-news", withNews.map((s) => newsLine(board, s)));
+  renew("gravest-news", withNews.filter((s, i) => i < listedPlainNews || s.said?.urgency).map((s) => newsLine(board, s)));
+  const [newsList, sceneList] = [byId("gravest-news"), byId("gravest-scenes")];
+  const newsIsGravest = withNews.some((s) => s.said?.urgency && s.urgency >= (scenes[0]?.urgency ?? 0));
+  const [upper, lower] = newsIsGravest ? [newsList, sceneList] : [sceneList, newsList];
+  if (upper.nextElementSibling !== lower) lower.before(upper);
 }
 
 /**

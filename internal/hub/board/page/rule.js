@@ -173,6 +173,7 @@ export function ask(board, { label, effect, fields = [] }, { id, title, event, w
     make("div", "actions", confirm, button("Cancel", () => dialog.close())),
   );
   const dialog = openDialog("question", form);
+  if (details) dialog.scrollTop = 0; // The first field may lie beyond what must be read.
   const closed = new AbortController();
   const hasMap = byId("map").clientWidth > 0;
   if (hasMap) form.querySelector("[name=lon]")?.parentElement?.after(button("Pick on the map", () => confirm.disabled || fillFromMap(board, dialog, form)));

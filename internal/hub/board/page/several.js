@@ -1,6 +1,6 @@
 // One decision on several calls: those of a scene, or of a list. Its question shows each household that it covers.
 
-import { leftOut } from "./calls.js";
+import { leftOut, mayHideUnread, withEarlier } from "./calls.js";
 import { author } from "./decisions.js";
 import { button, isolated, make, toast } from "./dom.js";
 import { away, chooser, sameTeam, sightOf } from "./households.js";
@@ -43,11 +43,13 @@ export function decideOnScene(board, scene, households) {
  */
 function askAbout(board, calls, state, scene) {
   const closes = state === "closed";
-  const { details, chosen, recount } = chooser(calls, { closes, unplaced: scene?.unplaced, hasMore: (c) => leftOut(c) > 0 });
+  const { details, chosen, recount, insistOnReading } = chooser(calls, { closes, unplaced: scene?.unplaced, hasMore: (c) => (closes ? leftOut(c) > 0 : mayHideUnread(c)) });
   const form = closes ? { label: "Close the calls", fields: ["note?"] } : { label: "Acknowledge", fields: scene ? ["note?"] : ["owner?", "note?"] };
   // An owner is checked against the teams at each call's scene, but for those that the question has shown.
-  ask(board, { ...form, effect: onlyTicked }, { id: scene?.id ?? location.hash, title: scene?.title, details }, (answers) =>
-    send(board, chosen(), { state, ...answers, ...(answers.owner && { despite: calls.map((c) => c.owner) }) }, [` ${state}. `], scene?.id));
+  ask(board, { ...form, effect: onlyTicked }, { id: scene?.id ?? location.hash, title: scene?.title, details }, async (answers) => {
+    insistOnReading();
+    return send(board, chosen(), { state, ...answers, ...(answers.owner && { despite: calls.map((c) => c.owner) }) }, [` ${state}. `], scene?.id);
+  });
   recount();
 }
 
@@ -65,16 +67,20 @@ export async function assignScene(board, id, from) {
   } catch (error) {
     if (!from || !(error instanceof Refusal && error.status === 404)) return toast(messageOf(error));
   }
-  const calls = [...(from && !scene?.calls.includes(from.id) ? [from] : []), ...(scene?.households ?? [])];
+  const listed = [...(from && !scene?.calls.includes(from.id) ? [from] : []), ...(scene?.households ?? [])];
+  const calls = await Promise.all(listed.map((c) => (mayHideUnread(c) ? withEarlier(board, c) : c))).catch((error) => toast(messageOf(error)));
+  if (!calls) return;
   const [owner = "", teams, nearby] = [scene?.owner, scene?.teams ?? (scene?.owner ? [scene.owner] : []), scene?.nearby?.filter((n) => n.owner) ?? []];
   const warning = [
     teams.length > 0 && `${teams.join(" and ")} ${teams.length > 1 ? "have" : "has"} this scene already. Another name takes it from them: tell them so.`,
+    ...calls.filter(mayHideUnread).map((c) => `${c.id} has ${count(leftOut(c), "older message")}, which only its own page shows.`),
     ...nearby.map((n) => `${n.owner} has ${n.title ? `“${n.title}”` : "a scene in another district"}${away(n.distance_m)}, which may be the same place.`),
   ].filter(Boolean).join(" ");
-  const { details, chosen, recount } = chooser(calls, { unplaced: scene?.unplaced });
+  const { details, chosen, recount, insistOnReading } = chooser(calls, { unplaced: scene?.unplaced });
   const effect = "The owner stays with the scene, even if its callers write again. A crew's token of that name sees it. Leave it empty for nobody.";
   const [ticket, crews] = [calls.find((c) => c.ticket)?.ticket ?? "", scene?.crews ?? []];
-  ask(board, { label: "Assign", effect, fields: ["owner?", "ticket?", "note?"] }, { id, title: scene?.title ?? id, warning, details, values: { owner, ticket } }, (answers) => {
+  ask(board, { label: "Assign", effect, fields: ["owner?", "ticket?", "note?"] }, { id, title: scene?.title ?? id, warning, details, values: { owner, ticket } }, async (answers) => {
+    insistOnReading();
     const decision = { ...answers, owner: answers.owner ?? "", ticket: (answers.ticket ?? "") === ticket ? undefined : (answers.ticket ?? ""), despite: [...teams, ...nearby.map((n) => n.owner)] };
     const isUnknown = !!answers.owner && crews.length > 0 && !crews.some((name) => sameTeam(name, answers.owner ?? ""));
     const deed = [" given to ", isolated(answers.owner ?? "nobody"), isUnknown ? ". No crew's token has that name, so tell them by radio. " : ". "];
