@@ -1,5 +1,6 @@
 // A crew's page, for a phone: its own scenes, and three things to report.
 
+import { CrewNews, shareACall } from "./crewnews.js";
 import { button, byId, isolated, joined, keyed, link, make, openDialog, present, refill, setText, toast } from "./dom.js";
 import { chooser, sameTeam, sightOf, unplacedMark, withoutRepeats } from "./households.js";
 import { Hub, Refusal, isFinal, onceOnly } from "./hub.js";
@@ -28,8 +29,10 @@ const hub = new Hub(session[tokenKey] ?? "");
 /** The hubs' addresses, the one in use first. */
 const addresses = ["."];
 let [name, drawn, asked, heardAt] = ["", "", 0, 0];
-/** @type {Set<string> | undefined} the calls' messages that have been on the screen */
-let known;
+const news = new CrewNews();
+/** @type {{scene: Scene, text: string} | undefined} the note of a report that was refused */
+let draft;
+let redraw = () => {};
 
 const leaveHub = () => addresses.push(...addresses.splice(0, 1));
 
@@ -77,13 +80,30 @@ function show({ scenes, next, partial }, crew) {
   byId("drill").hidden = !crew.drill;
   warn(crew.provisional ? `This is only what ${crew.hub} can tell by itself.` : !crew.fresh || partial ? "This hub is behind, so this may be out of date." : "");
   byId("to-local").hidden = crew.fresh || location.pathname.includes("/local/");
-  const messages = scenes.flatMap((s) => s.households ?? []).flatMap((c) => [c, ...c.history.filter((p) => p.says)].map((m) => `${c.id} ${m.producer} ${m.seq}`));
-  if (known && messages.some((m) => !known?.has(m)) && navigator.userActivation.hasBeenActive) navigator.vibrate?.([300, 150, 300]);
-  known = new Set(messages);
-  const nodes = present([...scenes.map(sceneCard), scenes.length === 0 && make("p", "notice", "No scene is given to ", isolated(crew.name), " now."), !!next && make("p", "warning", "You have more scenes than these.")]);
+  if (news.take(scenes) && navigator.userActivation.hasBeenActive) navigator.vibrate?.([300, 150, 300]);
+  redraw = () => refill(byId("view"), present([
+    ...news.gone.map(goneCard), ...scenes.map(sceneCard),
+    scenes.length === 0 && make("p", "notice", "No scene is given to ", isolated(crew.name), " now."), !!next && make("p", "warning", "You have more scenes than these."),
+  ]));
   const now = JSON.stringify(scenes);
-  if (now !== drawn) refill(byId("view"), nodes);
+  if (now !== drawn) redraw();
   drawn = now;
+}
+
+/** @param {Scene} s */
+function readButton(s) {
+  return button("I have read this", () => {
+    news.read(s);
+    redraw();
+  });
+}
+
+/** @param {Scene} s */
+function goneCard(s) {
+  return keyed("gone " + s.id, make("section", "card call closed",
+    make("h2", "", make("span", "mark", "No longer listed"), isolated(s.title)),
+    make("p", "", "A commander may have closed it, or given it to another team. If people there still need help, say so by radio."),
+    make("div", "actions", readButton(s))));
 }
 
 /** @param {Scene} s */
@@ -100,6 +120,7 @@ function sceneCard(s) {
       s.report === "rescued" && make("span", "mark", "You reported a rescue. What is left here waits for a commander."),
       others.length > 0 && make("span", "mark", isolated(others.join(", ")), " may be here too")),
     make("ul", "lines", ...(s.households ?? []).map((c) => household(c, s))),
+    news.hasNews(s) && make("div", "actions", readButton(s)),
     make("div", "actions", ...Object.entries(reports).map(([report, { label }]) => button(label, () => ask(s, /** @type {CrewReport} */ (report)))))));
 }
 
@@ -113,14 +134,17 @@ const isOwn = (team) => !team || sameTeam(team, name);
 function household(c, s) {
   /** @param {string} at */
   const when = (at) => make("span", "when", clock(Date.parse(at), Date.now()));
-  const later = withoutRepeats(c, s.households ?? []).history.toReversed().flatMap(({ decision: d, ...p }) => {
-    if (d) return present([d.note, d.answer && `to the caller: ${d.answer}`]).map((words) => make("p", "", when(d.at), make("strong", "", isolated(d.by), ": "), isolated(words)));
-    return p.text && p.text !== c.text ? [make("p", "", when(p.received), !!p.replaced && make("span", "mark", "Since corrected"), make("q", "", isolated(p.text)))] : [];
+  /** @param {CallPast} p */
+  const ifNew = (p) => news.isNew(c, p) && make("span", "mark", "New");
+  const later = withoutRepeats(c, s.households ?? []).history.toReversed().flatMap((p) => {
+    const d = p.decision;
+    if (d) return present([d.note, d.answer && `to the caller: ${d.answer}`]).map((words) => make("p", "", when(d.at), ifNew(p), make("strong", "", isolated(d.by), ": "), isolated(words)));
+    return p.text && p.text !== c.text ? [make("p", "", when(p.received), ifNew(p), !!p.replaced && make("span", "mark", "Since corrected"), make("q", "", isolated(p.text)))] : [];
   });
   const dialled = c.contact?.match(/\+?\d[\d ().-]{5,}\d/)?.[0].replace(/[^+\d]/g, "");
   const facts = present([c.id, c.reporters > 1 && count(c.reporters, "sender"), !!c.contact && (dialled ? link("tel:" + dialled, isolated(c.contact)) : isolated(c.contact))]);
   return make("li", "",
-    make("p", "", when(c.received), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
+    make("p", "", when(c.received), ifNew(c), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
     make("p", "facts", !!s.unplaced?.includes(c.id) && unplacedMark(c, s.households ?? []), !isOwn(c.owner) && make("span", "mark ruled", isolated(c.owner), " has this call"), ...joined(facts, " · ")));
 }
 
@@ -134,7 +158,7 @@ function ask(s, report) {
   const [note, problem, confirm] = [make("input", ""), Object.assign(make("p", "error"), { role: "alert" }), make("button", "primary", label)];
   const form = make("form", "",
     Object.assign(make("h2", "", label, ": ", isolated(s.title)), { id: "question-title" }), !!effect && make("p", "hint", effect), !!effect && details,
-    make("label", "", "Note (optional)", Object.assign(note, { name: "note", maxLength: 500 })), problem, make("div", "actions", confirm, button("Cancel", () => dialog.close())));
+    make("label", "", "Note (optional)", Object.assign(note, { name: "note", maxLength: 500, value: draft && shareACall(draft.scene, s) ? draft.text : "" })), problem, make("div", "actions", confirm, button("Cancel", () => dialog.close())));
   const dialog = openDialog("question", form);
   /** @type {Record<string, string>} by the request, so that a second try counts once */
   const keys = {};
@@ -143,15 +167,23 @@ function ask(s, report) {
     submit.preventDefault();
     if (confirm.disabled || (problem.textContent = chosen().length === 0 ? "Tick at least one call." : "")) return;
     const body = JSON.stringify({ report, note: note.value.trim(), calls: chosen().map((c) => ({ id: c.id, ...sightOf(c) })) });
-    [confirm.disabled, confirm.textContent] = [true, "Sending…"];
+    [confirm.disabled, confirm.textContent, draft] = [true, "Sending…", { scene: s, text: note.value }];
+    // The page may be renewed before the answer comes.
+    const givenUp = report === "arrived" ? [] : chosen().map((c) => c.id);
+    for (const id of givenUp) news.givenUp.add(id);
     try {
       const { covered, spared, changed } = await send(s.id, body, (keys[body] ??= onceOnly()["Idempotency-Key"]));
+      if (spared.length === 0) draft = undefined;
+      for (const id of spared) news.givenUp.delete(id);
       toast(spared.length > 0 ? `${count(spared.length, "call")} had news, and stayed as before. Read the scene again. ` : reports[report].done + " ",
         report === "rescued" && changed < covered.length && "A caller has written something that no commander has read yet, so a commander will close that call.");
     } catch (error) {
       [confirm.disabled, confirm.textContent] = [false, label];
+      for (const id of givenUp) news.givenUp.delete(id);
+      redraw();
       if (!isFinal(error) && dialog.open) return (problem.textContent = "No hub answered, so it may not be recorded. Try again, or use the radio.");
-      toast(error instanceof Refusal && error.status === 409 ? "Not recorded: this scene has news. Read it, and report again." : `Not recorded: ${messageOf(error)}`);
+      toast(error instanceof Refusal && error.status === 409 ? "Not recorded: this scene has news. Read it, and report again." : `Not recorded: ${messageOf(error)}`,
+        !!note.value.trim() && " Your note is kept for your next try.");
     }
     dialog.close();
     renew();
