@@ -25,6 +25,8 @@ type callsFormat struct {
 	closedWithin time.Duration
 }
 
+var exportParameters = slices.Concat(callFilters, []string{"show", "owner", "download"})
+
 const callColumns = "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from,history"
 
 func (s *server) callsCSV() callsFormat {
@@ -62,6 +64,9 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		if err != nil {
 			return err
 		}
+		if err := s.keepScenes(r, &q); err != nil {
+			return err
+		}
 		q.Limit = mostCalls
 		s.fetchDoubtful(r.Context(), q)
 		f := format()
@@ -72,6 +77,18 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		}
 		return s.export(w, r, f, q)
 	}
+}
+
+// keepScenes narrows a query to the calls of the scenes that /v1/scenes gives for the same `show` and `owner`.
+func (s *server) keepScenes(r *http.Request, q *callsQuery) error {
+	chosen, err := scenesChosenBy(r)
+	if err != nil || chosen.Show == calls.AllScenes && chosen.Team == "" {
+		return err
+	}
+	ids, err := s.Calls.CallsOfScenes(chosen)
+	also := q.Also
+	q.Also = func(row *calls.Row) bool { return ids[row.ID] && (also == nil || also(row)) }
+	return err
 }
 
 // beginWithClosed adds to a format's head the query's rows that were lately closed.
@@ -165,14 +182,14 @@ func callLine(row *calls.Row) [][]string {
 	return [][]string{line}
 }
 
-// historyCell has a line for each message, note and answer, newest first. It says so if a spreadsheet's cell has no room for all.
+// historyCell has a line for each message, note, answer and crew's report, newest first. It says so if a spreadsheet's cell has no room for all.
 func historyCell(row *calls.Row) string {
 	const mostBytes = 32_000
 	var lines []string
 	for _, p := range row.History {
 		if p.Message != nil {
 			lines = append(lines, labelOf(p)+p.Text)
-		} else if said := strings.TrimSpace(p.Decision.Answer + " " + p.Decision.Note); said != "" {
+		} else if said := strings.TrimSpace(reportLabel(p.Decision.Report) + p.Decision.Answer + " " + p.Decision.Note); said != "" {
 			lines = append(lines, p.Decision.By+": "+said)
 		}
 	}
@@ -181,6 +198,13 @@ func historyCell(row *calls.Row) string {
 		return strings.ToValidUTF8(cell[:min(len(cell), mostBytes)], "") + "\n[the call's own page has more]"
 	}
 	return cell
+}
+
+func reportLabel(report call.Report) string {
+	if report == "" {
+		return ""
+	}
+	return "[" + string(report) + "]"
 }
 
 // labelOf marks a message that does not stand as the row's own.

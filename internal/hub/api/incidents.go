@@ -145,7 +145,8 @@ func (s *server) incidentQuery(r *http.Request) (q incident.Query, err error) {
 			q.Statuses = append(q.Statuses, status)
 		}
 	}
-	if q.Regional = asked.Has("regional"); asked.Has("pinned") {
+	q.Regional, q.Taken = asked.Has("regional"), asked.Has("taken")
+	if asked.Has("pinned") {
 		pinned, err := strconv.ParseBool(cmp.Or(asked.Get("pinned"), "true"))
 		if q.Pinned = &pinned; err != nil {
 			return q, fail(http.StatusBadRequest, `"pinned" must be true, false or empty`)

@@ -20,6 +20,8 @@ type geography struct {
 	// Names has those of the cloudlets that have one, by ID.
 	Names   map[string]string `json:"names"`
 	Basemap bool              `json:"basemap"`
+	// Kinds are those that the rules know.
+	Kinds []string `json:"kinds"`
 }
 
 type site struct {
@@ -65,7 +67,7 @@ func (s *server) getMap(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) geography(key mapKey) geography {
-	g := geography{Cloudlets: []site{}, Places: []site{}, Names: map[string]string{}, Basemap: s.Basemap != ""}
+	g := geography{Cloudlets: []site{}, Places: []site{}, Names: map[string]string{}, Basemap: s.Basemap != "", Kinds: kindNames(key.rules)}
 	for _, member := range s.Ledger.Fleet() {
 		if member.Name != "" {
 			g.Names[member.ID] = member.Name

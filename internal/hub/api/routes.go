@@ -110,7 +110,7 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at", "geometry"},
-	"GET /v1/incidents":           {"status", "ranked", "district", "regional", "limit", "after", "pinned"},
+	"GET /v1/incidents":           {"status", "ranked", "district", "regional", "limit", "after", "pinned", "taken"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
 	"GET /v1/districts":           {"borders", "district"},
@@ -118,10 +118,10 @@ var parameters = map[string][]string{
 	"GET /v1/search":              {"q"},
 	"GET /v1/scenes":              sceneParameters,
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit", "have"}),
-	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),
-	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download", "geometry"}),
-	"GET /v1/calls.kml":           slices.Concat(callFilters, []string{"download"}),
-	"GET /v1/calls.cot":           slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls.csv":           exportParameters,
+	"GET /v1/calls.geojson":       slices.Concat(exportParameters, []string{"geometry"}),
+	"GET /v1/calls.kml":           exportParameters,
+	"GET /v1/calls.cot":           exportParameters,
 	"GET /v1/calls/{id}/photos":   {"after"},
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},

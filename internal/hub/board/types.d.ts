@@ -186,7 +186,7 @@ interface HubStatus extends Pulse {
 }
 
 interface Site extends Position { name: string; district?: string }
-interface Geography { cloudlets: Site[]; places: Site[]; names: Record<string, string>; basemap: boolean }
+interface Geography { cloudlets: Site[]; places: Site[]; names: Record<string, string>; basemap: boolean; kinds?: string[] }
 
 /** What a view of the board gives to show. */
 interface Shown {

@@ -165,6 +165,7 @@ func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
 		Except:    rapid.SampledFrom([][]string{nil, {"E-1", "E-3"}}).Draw(t, "except"),
 		Pinned:    rapid.Ptr(rapid.Bool(), true).Draw(t, "pinned"),
 		Limit:     rapid.IntRange(1, 3).Draw(t, "limit"),
+		Taken:     rapid.Bool().Draw(t, "taken"),
 	}
 	var got, want []Incident
 	for _, in := range r.All() {
@@ -175,7 +176,7 @@ func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
 			}
 		}
 		if allows(q.Statuses, in.Status) && allows(q.Districts, in.District) && allows(q.Only, in.ID) &&
-			!slices.Contains(q.Except, in.ID) && (q.Pinned == nil || *q.Pinned == in.Pinned) {
+			!slices.Contains(q.Except, in.ID) && (q.Pinned == nil || *q.Pinned == in.Pinned) && (!q.Taken || in.Status != Open || in.Owner != "") {
 			want = append(want, in)
 		}
 	}

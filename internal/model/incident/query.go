@@ -13,6 +13,8 @@ type Query struct {
 	Districts []string
 	// Pinned, unless nil, is whether they are.
 	Pinned *bool
+	// Taken leaves out the open ones that have no owner. A merge or a split can leave an owner's open.
+	Taken bool
 	// Regional leaves out those that only districts have ranked, unless they are pinned.
 	Regional bool
 	// Only and Except name incidents by their present IDs.
@@ -144,8 +146,15 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 		return named
 	}
 	only, except := firstEvents(q.Only), firstEvents(q.Except)
+	var owned []bool
+	if q.Taken {
+		owned = firstEvents(b.openWithOwner(worked))
+	}
 	return func(n int32) (at Cursor, _ bool) {
 		e := &b.events[n]
+		if q.Taken && e.status == codeOfOpen && !owned[n] {
+			return at, false
+		}
 		pinned := e.marks&pinnedMark != 0
 		if !wanted[e.status] || !homes[e.home] || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && pinned != *q.Pinned || q.Regional && !e.isRegional() {
 			return at, false
@@ -155,6 +164,22 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 		}
 		return at, true
 	}
+}
+
+// openWithOwner returns the IDs of such incidents. It works out only the families that have both a handling and an open incident.
+func (b *Book) openWithOwner(worked workings) (ids []string) {
+	isOpen := func(n int32) bool { return b.events[n].status == codeOfOpen }
+	for n := range int32(len(b.events)) {
+		if b.events[n].lastHandling > 0 && slices.ContainsFunc(b.familyOf(n), isOpen) {
+			b.find(b.idOf(n), worked)
+		}
+	}
+	for id, in := range worked {
+		if id == in.ID && in.Status == Open && in.Owner != "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Find returns the incident that has an event, or the one that the event goes by.

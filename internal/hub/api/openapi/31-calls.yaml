@@ -58,7 +58,7 @@
     get:
       summary: All of those calls as CSV. Every export of calls is a 503 while the hub sorts them again
       x-role: feed
-      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &ofScenes {name: show, in: query, description: "Only the calls of the scenes that /v1/scenes gives for this.", schema: {type: string, enum: [unowned, owned, news]}}, &ofTeam {name: owner, in: query, description: "Only the calls of that team's scenes. It needs a role that reads whole calls.", schema: *string}, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each household., content: {text/csv: {}}}
         default: *error
@@ -66,7 +66,7 @@
     get:
       summary: All of those calls as GeoJSON
       x-role: feed
-      parameters: [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, *asFile, *geometry]
+      parameters: [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, *ofScenes, *ofTeam, *asFile, *geometry]
       responses:
         "200": {description: A feature for each row., content: {application/geo+json: {}}}
         default: *error

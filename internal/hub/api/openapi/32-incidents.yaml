@@ -7,6 +7,7 @@
         - {name: ranked, in: query, description: "Only those in the latest ranking of the whole region, or those that are neither pinned nor in any latest ranking.", schema: {type: string, enum: [top, earlier]}}
         - {name: district, in: query, description: Only those whose home it is., schema: *string}
         - {name: regional, in: query, allowEmptyValue: true, description: "Leave out those that only their districts have ever ranked, unless they are pinned.", schema: *string}
+        - {name: taken, in: query, allowEmptyValue: true, description: "Leave out the open ones that have no owner.", schema: *string}
         - {name: limit, in: query, description: "By default 2,000, and at most 10,000.", schema: *integer}
         - {name: after, in: query, description: "The `next` of the page before. An incident that is pinned, unpinned or ranked anew between two pages can come twice.", schema: *string}
         - {name: pinned, in: query, allowEmptyValue: true, description: "Only the pinned ones, or with `false` only the others.", schema: *string}

@@ -14,6 +14,7 @@
         places: *sites
         names: {type: object, description: "The names of the cloudlets that have one, by ID.", additionalProperties: *string}
         basemap: *boolean
+        kinds: {type: array, description: The kinds of events and calls that the rules know., items: *string}
     Ruling:
       type: object
       description: >-

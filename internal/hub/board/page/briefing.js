@@ -1,9 +1,9 @@
 // A briefing of two pages: where lives are at stake, the ranking, and what has changed since the last briefing.
 
 import { addressOf, callsOf, changesOf, fetchDistricts, isSilent, overview, worstFirst } from "./districts.js";
-import { eventLink, isolated, link, make, present } from "./dom.js";
+import { eventLink, isolated, joined, link, make, present } from "./dom.js";
 import { reasonsOf, scenesAddress } from "./gravest.js";
-import { chargeOf, fetchIncidents, scopeOf, standing, withOwnRanks } from "./incidents.js";
+import { fetchIncidents, scopeOf, standing, withOwnRanks } from "./incidents.js";
 import { fetchLate } from "./late.js";
 import { byLifeline } from "./lifelines.js";
 import { byUrgency, changeLines, groupName, idleSites, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
@@ -107,7 +107,7 @@ async function fetchFacts(board, live, district, epoch) {
     board.hub.get(`/v1/events?${ask({ since: String(epoch), left: "", limit })}`),
     fetchIncidents(board, { district, ranked: "top", status: "all" }),
     fetchIncidents(board, { district, pinned: "", limit }),
-    fetchIncidents(board, { ...scope, status: "assigned,on-scene", pinned: "false", limit }),
+    fetchIncidents(board, { ...scope, taken: "", pinned: "false", limit }),
     fetchIncidents(board, { ...scope, limit: "1" }),
   ]);
   const inHand = { incidents: await withOwnRanks(board, [...pinned.incidents, ...taken.incidents], district), total: pinned.total + taken.total };
@@ -200,6 +200,15 @@ const pageOf = (district) => (district ? addressOf(district) : "#/");
  */
 const name = (board, e) => make("span", "", `${e.id} `, ...waitingMarks(board, e.id), disputes(e), make("strong", "", eventLink(e.id, isolated(e.title))));
 
+/**
+ * Names the teams first, since paper cuts a long line short.
+ * @param {Incident} [i]
+ */
+function whoHas(i) {
+  const parts = present([i?.owner, i?.status !== "open" && i?.status, i?.verified && "verified", i?.ticket && `ticket ${i.ticket}`]);
+  return parts.length > 0 && make("span", "mark ruled", ...joined(parts.map(isolated), " · "));
+}
+
 /** @param {{location: Position | null}} e */
 const where = ({ location }) => (location ? position(location) : "unknown");
 
@@ -217,7 +226,7 @@ function leaders(board, { latest, then, ranked }, district, since) {
     const before = then.events.find((old) => old.id === e.id);
     return [
       String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "new"),
-      name(board, e), chargeOf(ranked.find((i) => i.id === e.id)), where(e), e.reporters.toLocaleString(),
+      name(board, e), whoHas(ranked.find((i) => i.id === e.id)), where(e), e.reporters.toLocaleString(),
       before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
     ];
   });

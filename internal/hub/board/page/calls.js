@@ -60,7 +60,7 @@ export async function callsView(board, argument) {
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card(ofDoubts ? "Possible pleas" : "Life-safety calls",
-    ofDoubts && make("p", "hint", "These messages made no call, and their senders have not said whether a life is in danger. The likeliest pleas are first. One that you acknowledge, assign or answer moves to the calls."),
+    ofDoubts && make("p", "hint", "These messages made no call, and their senders have not said whether a life is in danger. The likeliest pleas are first. One that you acknowledge, assign or answer moves to the calls, and stays there after an undo."),
     !ofDoubts && make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to))),
     !ofDoubts && make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
@@ -95,7 +95,7 @@ export async function callsView(board, argument) {
  * @param {CallsPage} page
  */
 function onPaper(board, query, page) {
-  const { calls, isWhole } = fetchForPaper(board, query) ?? { calls: page.calls, isWhole: false };
+  const { items: calls, isWhole } = fetchForPaper(board, "calls", query) ?? { items: page.calls, isWhole: false };
   return present([
     !isWhole && make("p", "warning", `This print has only ${count(calls.length, "call")} of the list. Its CSV has them all.`),
     make("ol", "calls", ...calls.map((c) => row(board, c, leftOut(c)))),
@@ -196,6 +196,7 @@ export function row(board, c, earlier, scene) {
       !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
       !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
+      c.state === "open" && !!c.decision && ["doubtful", "unread"].includes(c.kind ?? "") && make("span", "mark", "Counted among the calls since its first decision"),
       c.flood && make("span", "mark", "Repeated caller"),
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),

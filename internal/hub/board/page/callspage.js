@@ -12,6 +12,8 @@ const textsWaitS = 1;
 const mostPrinted = 5000;
 const printedAtOnce = 200;
 
+/** @typedef {{calls: Call, scenes: Scene}} Listed */
+
 /** @type {{query: string, setting: string, status?: Pulse, at: number, changed: boolean, page: CallsPage} | undefined} */
 let last;
 
@@ -41,23 +43,25 @@ export async function fetchCalls({ hub, status, latest, asks }, parameters, isNa
 
 /**
  * Fetches all of a list's pages before it returns. It gives nothing if the hub is away.
+ * @template {keyof Listed} List
  * @param {import("./board.js").Board} board
+ * @param {List} list
  * @param {Record<string, string>} query
  */
-export function fetchForPaper({ hub, lost }, query) {
+export function fetchForPaper({ hub, lost }, list, query) {
   if (lost) return undefined;
-  /** @type {Map<string, Call>} */
-  const calls = new Map();
+  /** @type {Map<string, Listed[List]>} */
+  const items = new Map();
   let after = "";
   try {
     do {
-      /** @type {CallsPage} */
-      const page = hub.getAtOnce(`/v1/calls?${new URLSearchParams({ ...query, after })}&limit=${printedAtOnce}`);
-      for (const call of page.calls) calls.set(call.id, call);
+      /** @type {Record<List, Listed[List][]> & {next?: string}} */
+      const page = hub.getAtOnce(`/v1/${list}?${new URLSearchParams({ ...query, after })}&limit=${printedAtOnce}`);
+      for (const item of page[list]) items.set(item.id, item);
       after = page.next ?? "";
-    } while (after && calls.size < mostPrinted);
+    } while (after && items.size < mostPrinted);
   } catch {
     return undefined;
   }
-  return { calls: [...calls.values()], isWhole: !after };
+  return { items: [...items.values()], isWhole: !after };
 }

@@ -1,6 +1,7 @@
 // The open calls, a card for each address or building.
 
 import { leftOut, row, saveButtons, unheard, whereOf } from "./calls.js";
+import { fetchForPaper } from "./callspage.js";
 import { button, card, isolated, joined, keyed, link, list, make, present } from "./dom.js";
 import { away, withoutRepeats } from "./households.js";
 import { Refusal } from "./hub.js";
@@ -24,6 +25,7 @@ const reports = { arrived: "On scene", rescued: "Rescued, says the crew", "nobod
 export async function scenesView(board, argument) {
   if (/^[SC]-/.test(argument)) return oneScene(board, argument);
   const asked = new URLSearchParams([...new URLSearchParams(argument)].filter(([name]) => ["show", "district", "owner", "after"].includes(name)));
+  const filters = Object.fromEntries([...asked].filter(([name]) => name !== "after"));
   /** @param {Record<string, string>} change */
   const address = (change) => `#/scenes/${new URLSearchParams(Object.entries({ ...Object.fromEntries(asked), after: "", ...change }).filter(([, value]) => value))}`;
   /** @type {ScenesPage} */
@@ -39,16 +41,31 @@ export async function scenesView(board, argument) {
     pleasWarning(board.status?.calls),
     ...unheard(board, [], district),
   );
-  heading.prepend(make("p", "hint corner", link("#/calls", "Search the calls"), saveButtons(board, { order: "urgent", ...(district && { district }) })));
+  heading.prepend(make("p", "hint corner", link("#/calls", "Search the calls"), saveButtons(board, { order: "urgent", ...filters })));
   return {
     calls: page.scenes.map(asPin),
     long: !!page.next,
+    printed: page.next || asked.get("after") ? () => [heading, ...onPaper(board, filters, page)] : undefined,
     nodes: present([
       heading,
       page.scenes.length > 0 ? make("ol", "calls", ...page.scenes.map((s) => sceneCard(board, s))) : make("p", "notice", "There are no such scenes."),
       !!page.next && make("p", "", link(address({ after: page.next }), "More scenes ›")),
     ]),
   };
+}
+
+/**
+ * Gives the cards of all a list's pages, or else those on show.
+ * @param {Board} board
+ * @param {Record<string, string>} filters
+ * @param {ScenesPage} page
+ */
+function onPaper(board, filters, page) {
+  const { items, isWhole } = fetchForPaper(board, "scenes", filters) ?? { items: page.scenes, isWhole: false };
+  return present([
+    !isWhole && make("p", "warning", `This print has only ${count(items.length, "scene")} of the list. Its CSV has the calls of all.`),
+    make("ol", "calls", ...items.map((s) => sceneCard(board, s))),
+  ]);
 }
 
 /**

@@ -16,7 +16,7 @@ let shown;
  */
 export function showFilters(board, asked, calls, address) {
   const [kind, event, district] = [asked.get("kind") ?? "", asked.get("event") ?? "", asked.get("district")];
-  offer("sift-kind", reportedKinds(board, kind, "doubtful", "unread", ...calls.map((c) => c.kind ?? "")));
+  offer("sift-kind", reportedKinds(board, kind, "doubtful", "unread", ...(board.geography.kinds ?? []), ...calls.map((c) => c.kind ?? "")));
   /** @type {[string, string][]} */
   const ranked = board.latest?.events.map((e) => [e.id, `${e.id}: ${e.title}`]) ?? [];
   offer("sift-event", new Map(event ? [[event, event], ...ranked] : ranked));
