@@ -110,7 +110,7 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at", "geometry"},
-	"GET /v1/incidents":           {"status", "ranked", "district", "regional", "limit", "after", "pinned", "taken"},
+	"GET /v1/incidents":           {"status", "ranked", "district", "regional", "taken", "limit", "after", "pinned"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
 	"GET /v1/districts":           {"borders", "district"},

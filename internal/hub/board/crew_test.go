@@ -31,6 +31,7 @@ func TestACrewsPageKeepsItsNoteAndSaysWhatHasChanged(t *testing.T) {
 	phone.sees("#toast", "Not recorded", "Your note is kept")
 	phone.sees("[data-key=S-p0-1] p:has(.mark)", "Use the back door", "Dog at the gate")
 	phone.sees("main > :first-child", "No longer listed", "40 Elm Street")
+	phone.until("document.querySelectorAll('[data-key=S-p0-1] .mark').length === 2")
 	phone.screenshot("crew-news.png")
 	phone.click("main > :first-child button", "I have read this")
 	phone.click("[data-key=S-p0-1] button", "I have read this")

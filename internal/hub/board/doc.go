@@ -14,6 +14,8 @@
 //   - Rows hold still for 10 s under the pointer, and for 30 s during a selection or in a long list. The keyboard stays with its
 //     row.
 //   - A decision on many calls leaves out any call whose history is too long for the list.
+//   - A question on several calls is held back until each open one has been on the screen.
+//   - What was typed into a question that a conflict has closed is kept for ten minutes, for that call, scene or incident.
 //   - A search of the calls covers the possible pleas and unread texts, and says how many it could not see. The header says "No
 //     open calls" only when those lists are empty too, and no district is silent.
 //   - Live lists the 25 heaviest late events, and each district its own.

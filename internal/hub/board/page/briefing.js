@@ -185,7 +185,7 @@ function scenes(board, { scenes: { scenes: gravest, counts, partial }, districts
     rows: gravest.map((s) => [
       link("#/scenes/" + s.id, isolated(s.title)), make("span", "", s.said?.text ? make("strong", "", "News: “", isolated(s.said.text), "” ") : "", reasonsOf(s, s.text !== s.title), s.text !== s.title && s.text !== s.said?.text && make("span", "hint", " “", isolated(s.text), "”")),
       ...(withDistrict ? [isolated(districtName(s.district ?? ""))] : []), duration(board.now - Date.parse(s.received)),
-      s.owner ? isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && !s.said?.text && "has news"]).join(", ")) : make("strong", "", "Nobody"),
+      s.owner ? make("span", s.teams ? "teams" : "", isolated(present([(s.teams ?? [s.owner]).join(" + "), s.report === "arrived" && "on scene", s.news && !s.said?.text && "has news"]).join(", "))) : make("strong", "", "Nobody"),
     ]),
     total: counts.scenes, least: 8, more: scenesAddress({ district }), ifNone: districts.some(isSilent) ? "No call is known, but none can come from a silent district." : "No call is open in any scene.",
   };
@@ -201,10 +201,11 @@ const pageOf = (district) => (district ? addressOf(district) : "#/");
 const name = (board, e) => make("span", "", `${e.id} `, ...waitingMarks(board, e.id), disputes(e), make("strong", "", eventLink(e.id, isolated(e.title))));
 
 /**
- * Names the teams first, since paper cuts a long line short.
+ * Names the team first, since paper cuts a long line short. Several take all the room.
  * @param {Incident} [i]
  */
 function whoHas(i) {
+  if (i?.charges) return make("span", "mark ruled teams", isolated(i.owner));
   const parts = present([i?.owner, i?.status !== "open" && i?.status, i?.verified && "verified", i?.ticket && `ticket ${i.ticket}`]);
   return parts.length > 0 && make("span", "mark ruled", ...joined(parts.map(isolated), " · "));
 }
@@ -306,7 +307,8 @@ function left(board, { left: { events, total }, latest, late }, district) {
  */
 function inHand(board, { inHand: { incidents, total }, openIncidents }, district) {
   const rows = incidents.map((i) => [
-    eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(present([i.owner, i.ticket && `ticket ${i.ticket}`]).join(", ")),
+    eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "),
+    make("span", i.charges ? "teams" : "", isolated(present([i.owner, i.ticket && `ticket ${i.ticket}`]).join(", "))),
   ]);
   return { title: `Open incidents: ${openIncidents.toLocaleString()}, of which ${total.toLocaleString()} pinned or taken up`, headings: ["What", "Ranking", "Status", "Who has it"], rows, total, least: 4, more: incidentsAddress(district), ifNone: "None is pinned or taken up." };
 }

@@ -1,6 +1,6 @@
 // A crew's page, for a phone: its own scenes, and three things to report.
 
-import { CrewNews, shareACall } from "./crewnews.js";
+import { CrewNews, headOf, shareACall } from "./crewnews.js";
 import { button, byId, isolated, joined, keyed, link, make, openDialog, present, refill, setText, toast } from "./dom.js";
 import { chooser, sameTeam, sightOf, unplacedMark, withoutRepeats } from "./households.js";
 import { Hub, Refusal, isFinal, onceOnly } from "./hub.js";
@@ -144,7 +144,7 @@ function household(c, s) {
   const dialled = c.contact?.match(/\+?\d[\d ().-]{5,}\d/)?.[0].replace(/[^+\d]/g, "");
   const facts = present([c.id, c.reporters > 1 && count(c.reporters, "sender"), !!c.contact && (dialled ? link("tel:" + dialled, isolated(c.contact)) : isolated(c.contact))]);
   return make("li", "",
-    make("p", "", when(c.received), ifNew(c), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
+    make("p", "", when(c.received), ifNew(headOf(c)), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
     make("p", "facts", !!s.unplaced?.includes(c.id) && unplacedMark(c, s.households ?? []), !isOwn(c.owner) && make("span", "mark ruled", isolated(c.owner), " has this call"), ...joined(facts, " · ")));
 }
 

@@ -7,8 +7,14 @@
  */
 const keyOf = (c, { decision: d, producer, seq, text }) => `${c.id} ${d ? `${d.at} ${d.note} ${d.answer}` : `${producer} ${seq} ${text}`}`;
 
+/**
+ * Gives the message that heads a row.
+ * @param {Call} c
+ */
+export const headOf = (c) => ({ ...c, decision: undefined });
+
 /** @param {Call} c */
-const keysOf = (c) => [c, ...c.history.filter(({ decision: d }) => !d || (!d.report && (d.note || d.answer)))].map((p) => keyOf(c, p));
+const keysOf = (c) => [headOf(c), ...c.history.filter(({ decision: d }) => !d || (!d.report && (d.note || d.answer)))].map((p) => keyOf(c, p));
 
 /**
  * A scene's ID changes when its oldest call is closed.
