@@ -139,8 +139,12 @@ type sceneQuery struct {
 
 func (s *server) getScenes(r *http.Request) (any, error) {
 	asked := r.URL.Query()
-	q := sceneQuery{reader: holderOf(r)}
-	q.Show, q.Team, q.After = calls.Show(asked.Get("show")), strings.TrimSpace(asked.Get("owner")), asked.Get("after")
+	chosen, err := scenesChosenBy(r)
+	if err != nil {
+		return nil, err
+	}
+	q := sceneQuery{SceneQuery: chosen, reader: holderOf(r)}
+	q.After = asked.Get("after")
 	households, err := queryNumber(r, "households")
 	if err != nil {
 		return nil, err
@@ -151,12 +155,7 @@ func (s *server) getScenes(r *http.Request) (any, error) {
 	if q.Districts, err = s.districtsAskedFor(r); err != nil {
 		return nil, err
 	}
-	switch q.households = int(min(households, mostCalls)); {
-	case !slices.Contains([]calls.Show{calls.AllScenes, calls.Unowned, calls.Owned, calls.WithNews}, q.Show):
-		return nil, fail(http.StatusBadRequest, "scenes cannot be shown by %.80q; use %s, %s or %s", q.Show, calls.Unowned, calls.Owned, calls.WithNews)
-	case q.Team != "" && (redacted(r) || crewOf(r) != ""): // guessed names would reveal what is hidden
-		return nil, fail(http.StatusForbidden, "the scenes of an owner need the role %s or a higher one; ask an admin for another token", access.Observer)
-	}
+	q.households = int(min(households, mostCalls))
 	page, err := s.scenePage(q)
 	if err != nil {
 		return nil, err

@@ -102,7 +102,8 @@ func TestTheBriefingHasEachTeamAfterAMergeOrASplit(t *testing.T) {
 	b.until(`matchMedia('print').matches && ((teams) => teams.length === 2 && teams.every((n) => {
 		const range = new Range();
 		range.setStart(n.firstChild, 0), range.setEnd(n.firstChild, n.textContent.indexOf('Swiftwater 2') + 12);
-		return range.getBoundingClientRect().right < n.closest('td').getBoundingClientRect().right - 12;
+		const cell = n.closest('td');
+		return cell.scrollWidth <= cell.clientWidth || range.getBoundingClientRect().right < cell.getBoundingClientRect().right - 16;
 	}))([...document.querySelectorAll('[data-heading="Who has it"] bdi')].filter((n) => /Engine 4.*Swiftwater 2/.test(n.textContent)))`)
 	b.screenshot("briefing-teams.png")
 }
