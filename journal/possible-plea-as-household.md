@@ -40,3 +40,7 @@ Six more such journals, of 1,000 messages and about 380 rows each, were compared
 ## What the simulator found afterwards
 
 At 200 reports a second, 3 of 6,116 callers had a word from just before their call only among the possible pleas. I had left crowds out of the rows that show such words, to keep a crowd's row short. A bystander's first "Fire at the school" is just such a word. Crowds show them now, as they did before: `TestAllThatACallerWritesAroundACallIsAmongTheCalls`.
+
+## Time
+
+Sorting one device's messages, half of them possible pleas, took 44 µs for 5, 1.1 ms for 50 and 8.7 ms for 500. At 21001be6 it took 34 µs, 0.8 ms and 11.4 ms. Each is the best of five runs on an overloaded machine, where the same work for calls varied by a factor of two, so no difference is shown.
