@@ -11,7 +11,7 @@ import (
 	"crest/internal/model/scene"
 )
 
-// face is what a switch must not change in a row.
+// face is what a switch must not change in a row. All possible pleas have one Line, since a long row only ever gains chance.
 type face struct {
 	Line                            uint64
 	Text, Contact, Owner, Ticket    string
@@ -23,7 +23,7 @@ type face struct {
 
 func (x index) faceOf(r *row, reading func(uint64) *scene.Message) face {
 	heading := r.Shown(reading)
-	f := face{Line: r.line(), Text: heading.Text, Contact: heading.Contact, Where: heading.Where, Since: heading.Received.UnixMilli()}
+	f := face{Line: min(r.line(), likeliestLine), Text: heading.Text, Contact: heading.Contact, Where: heading.Where, Since: heading.Received.UnixMilli()}
 	f.Calls, f.Reporters, f.Cleared, f.Made = r.Calls, r.Reporters, r.Cleared, len(r.Decisions)
 	f.Owner, f.Ticket = chargeOf(x.decisionsOn(r))
 	for it := range x.items(r, false) {

@@ -216,3 +216,34 @@ func TestACarriedRowsVersionIsDoubtedOnlyAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+// A refusal would hold up a storm's start, so the check must also pass for what earlier releases and cut-off sites have left.
+func TestNoJournalHasASwitchRefused(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		x, formats := newDraftIndex(db), []int{format4, format5, format6, 7, 8, call.Format}
+		for n, m := range rapid.Permutation(scenetest.Readings(t)).Draw(t, "order") {
+			formats = formats[min(rapid.SampledFrom([]int{0, 0, 0, 1, 5}).Draw(t, "upgrades"), len(formats)-1):]
+			e := entryOf(m)
+			if e.Format, e.At = formats[0], noon.Add(time.Duration(n)*time.Minute); e.Format > format6 && rapid.Bool().Draw(t, "is quoted") {
+				e.Quotes, e.Deliveries = []*call.Quote{call.QuoteOf(m.Producer, m.Call)}, nil
+			}
+			x.take(e)
+			if rows := x.rows(); len(rows) > 0 && rapid.Bool().Draw(t, "decides") {
+				d := &call.Decision{ID: rapid.SampledFrom(rows).Draw(t, "row").ID, State: rapid.SampledFrom([]call.State{call.Closed, call.Acknowledged, call.Open}).Draw(t, "state")}
+				if e.Format > format6 {
+					d.Site = rapid.SampledFrom([]string{"", "p1"}).Draw(t, "site")
+				}
+				if e.Format >= format6 {
+					d.Effect, _ = x.effectOf(d, uint64(1000+n), e.At)
+				}
+				x.take(&call.Entry{Format: e.Format, At: e.At, Decision: d, Again: d.Site != ""})
+			}
+		}
+		next, left := x.switched(db, Choice{})
+		if changed := left.changedIn(next.index); changed != nil {
+			t.Fatalf("%v would change: %s was\n%+v\nand is\n%+v", changed, changed[0], x.rowByID(hashOf(changed[0])), next.rowByID(hashOf(changed[0])))
+		}
+	})
+}
