@@ -33,7 +33,11 @@ func logOf(t *testing.T, texts ...string) *Store {
 	return s
 }
 
-func soon() operation.ID { return operation.ID(time.Now().Add(5 * time.Millisecond).UnixMilli()) }
+// soon is after all that a log has, by its own clock.
+func soon(s *Store) operation.ID {
+	now, _ := s.Now()
+	return operation.ID(now.UnixMilli() + 2)
+}
 
 func shownSeqs(t *testing.T, s *Store) (seqs []uint64) {
 	must(t, s.Scan(0, s.Head(), func(saved Saved) error { seqs = append(seqs, saved.Seq); return nil }))
@@ -107,7 +111,8 @@ func TestWhatASwitchKeepsOfACountedLog(t *testing.T) {
 		"another disk, after a purge":  {texts: []string{"ana: placed", "ben: hello"}, ended: purged, change: rolledBack(1), shown: seqs{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, reader, next := logOf(t, c.texts...), byFirstWord(c.ended.Drill), soon()
+			s := logOf(t, c.texts...)
+			reader, next := byFirstWord(c.ended.Drill), soon(s)
 			h := operation.Handover{Counted: s.Head(), Cut: s.Head(), Sent: 1, CountedUntil: next.Time()}
 			if h.Hash, _ = s.Hash(h.Cut); c.change != nil {
 				c.change(s, &h, &reader)
@@ -122,7 +127,8 @@ func TestWhatASwitchKeepsOfACountedLog(t *testing.T) {
 }
 
 func TestManyCarriedCallsLeaveTheRestBehind(t *testing.T) {
-	s, next := logOf(t, "ben: hello"), soon()
+	s := logOf(t, "ben: hello")
+	next := soon(s)
 	pleas, h := make([]Submission, 21_000), operation.Handover{}
 	for i := range pleas {
 		pleas[i].Report, h.Carried = &report.Report{Text: "plea"}, append(h.Carried, uint64(i+2))
