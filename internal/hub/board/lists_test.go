@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/call"
@@ -73,6 +74,11 @@ func TestAPossiblePleaSaysWhyItCountsAsACallAfterAnUndo(t *testing.T) {
 	b.sees(".call.open", plea.Text, "Counted among the calls")
 	b.click("#calls-count", "1 open call")
 	b.sees("#view", "Life-safety calls", plea.Text)
+	var wrong error
+	if counts, _ := h.Calls.Counts(); counts.Doubtful != 1 {
+		wrong = fmt.Errorf("there are %d open calls and %d possible pleas", counts.Open, counts.Doubtful)
+	}
+	knownbug.Always(t, "undone-plea-stays-a-call", wrong)
 }
 
 func TestTheBriefingHasEachTeamAfterAMergeOrASplit(t *testing.T) {

@@ -361,8 +361,11 @@ export class Board {
   /** @param {Pulse} status */
   #heard(status) {
     const { status: before, lost: wasLost } = this;
-    // A new operation has none of the last one's rankings, calls or rulings.
-    if (before && (before.operation ?? "") !== (status.operation ?? "")) return location.reload();
+    // A new operation has none of the last one's rankings, calls or rulings, which the address may name.
+    if (before && (before.operation ?? "") !== (status.operation ?? "")) {
+      if (!location.hash.startsWith("#/district")) history.replaceState(null, "", "#/");
+      return location.reload();
+    }
     this.status = status;
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;

@@ -224,7 +224,7 @@ const isHead = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.se
  * @param {CallPast} p
  * @param {Call} c
  */
-const headsRow = (p, c) => isHead(p, c) && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place);
+const headsRow = (p, c) => isHead(p, c) && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place || (!!c.place && p.text.includes(c.place)));
 
 /** @param {CallDecision} d */
 const saysMore = (d) => !!(d.answer || d.note || d.report || d.undo);

@@ -81,7 +81,7 @@ function heading(board, e, known, incident) {
       board.mayRule && ruleButton(board, { action: "dismiss", events: [e.id], last_change: late.change }, { title: e.title })),
     make("p", "facts", ...waitingMarks(board, e.id), e.ranked && disputes(e), ...kindsOf(e), " ", ...joined(facts, " · ")),
     !!e.names?.length && make("p", "facts", "Also called: ", ...joined(e.names.map(isolated), ", ")),
-    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) => closings.includes(action)
+    board.mayRule && keyed(e.id, make("div", "actions", ...actions.filter((action) => action !== "add-alias" || board.mayRuleAll).map((action) => closings.includes(action)
       ? ruleButton(board, { action, events: [e.id], ...known }, { title: e.title, details: beforeClosing(board, incident) })
       : ruleButton(board, { action, events: [e.id], seen: known.seen }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
   );
