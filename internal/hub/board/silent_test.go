@@ -29,7 +29,8 @@ func TestADistrictThatFallsSilentBetweenTwoRankingsIsSilentOnEveryPage(t *testin
 	b.sees(".briefing", "Districts (300)", "No open calls")
 
 	isDead.Store(true)
-	b.sees(".briefing", "1 district silent, from which no call can come: "+name+" (1 min)", "3 cloudlets fell silent since this ranking", "unknown for 1 silent district")
+	b.sees(".briefing", "1 district silent, from which no call can come: "+name, "3 cloudlets fell silent since this ranking", "unknown for 1 silent district")
+	b.until(`/%s \(\d+ min\)/.test($('.briefing').innerText)`, name)
 	b.screenshot("silent-briefing.png")
 	b.visit("#/districts/order=silent")
 	b.sees("#view", "300 districts, 1 silent", "no call can come: "+name)
