@@ -9,6 +9,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
 	"crest/internal/step/tally"
 	"crest/internal/step/trail"
 )
@@ -33,7 +34,7 @@ type Lead struct {
 }
 
 // MovedNote is the note of a split that only tells of a move.
-const MovedNote = "some of its reports now count for the other event"
+const MovedNote = learn.MovedNote
 
 // mostLeads bounds the state where nothing fades.
 const mostLeads = 512

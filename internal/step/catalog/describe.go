@@ -12,6 +12,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 )
 
 const (
@@ -83,6 +84,9 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= AcrossM {
 		label += fmt.Sprintf(", %d km across,", (Outline(own.Shape).RadiusM+250)/500)
 	}
+	if len(d.Area) > 0 && d.Place != "" && e.onManyStreets() {
+		e.Called = ""
+	}
 	d.Title = title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d)
 	if d.Densest = by.densest(own); len(d.Densest) > 0 && e.Called == "" {
 		d.Title = title(label+" densest", "", "", false, ranking.Description{Place: d.Densest[0].Place, Location: &d.Densest[0].Location})
@@ -139,6 +143,13 @@ func (by Describer) Former(id ID) (parts []ranking.Description) {
 // atManyHouses reports whether e is called by a house that only a few of its reports give.
 func (e *Event) atManyHouses() bool {
 	return e.Called != "" && isDigit(e.Called[0]) && slices.ContainsFunc(e.Names, func(n Name) bool { return n.Text == e.Called && n.Rarity > 1 })
+}
+
+// onManyStreets reports whether e is called by a street that under about a fifth of its reports give.
+func (e *Event) onManyStreets() bool {
+	return slices.ContainsFunc(e.Names, func(n Name) bool {
+		return n.Text == e.Called && n.Rarity > 2 && slices.ContainsFunc(strings.Fields(n.Key), feature.IsStreetSort)
+	})
 }
 
 func circles(shape []Disc) (area []ranking.Circle) {

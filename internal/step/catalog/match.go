@@ -283,7 +283,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	if h.first > 0 && (m.tellsOfAnother(h, f, there) || !there && m.isOwnTownsBuilding(h, f)) || m.inAnotherTown(e, f) || elsewhereInTown {
 		return
 	}
-	if place == pinElsewhere && m.facilities.PleadsAtPin(f, m.sceneM) {
+	if place == pinElsewhere && m.facilities.PleadsAtPin(f, m.sceneM) || m.isOfAnotherTownsStreet(h.event, f, site) {
 		return
 	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {
@@ -294,6 +294,16 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 			best.consider(h.event, bit*e.LogScore+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}
+}
+
+// isOfAnotherTownsStreet reports whether an event is a flood or the like on many streets, and f names only a street, from a cloudlet far off.
+func (m *Matcher) isOfAnotherTownsStreet(event int32, f *feature.Features, site *geo.Point) bool {
+	e := &m.events[event]
+	if site == nil || !m.wide[event] || !m.spreading.Has(e.Kind) || !m.facilities.OnlyStreets(f) {
+		return false
+	}
+	isItsOwnName := func(n Name) bool { return n.Rarity <= 1 && n.Key == f.Phrases[0].Names[0] }
+	return !slices.ContainsFunc(e.Names, isItsOwnName) && !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(*site, OwnStreetsM) })
 }
 
 // tellsOfAnother reports whether f begins with a house or a building, and names the event only after that, as in

@@ -109,6 +109,18 @@ func (f Facilities) PleadsAtPin(report *feature.Features, sceneM int64) bool {
 		!slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return p.Address || f.NameClass(p) == Landmark })
 }
 
+// OwnStreetsM is how far from the ground of a flood or the like people mean it by its streets' names.
+const OwnStreetsM = 5000
+
+// OnlyStreets reports whether a report has no position of its own, and names streets but nothing else.
+func (f Facilities) OnlyStreets(report *feature.Features) bool {
+	isOther := func(p *feature.Phrase) bool {
+		return f.named(p) && (p.Listed || !f.Broad(p.Names[0]) || !slices.ContainsFunc(strings.Fields(p.Names[0]), feature.IsStreetSort))
+	}
+	isUnplaced := report.Source == feature.Nowhere || report.Source == feature.Site
+	return isUnplaced && !f.Nameless(report) && !slices.ContainsFunc(report.Phrases, isOther)
+}
+
 // Vague reports whether a report says of its place at most which town it is in.
 func (f Facilities) Vague(report *feature.Features, sceneM int64) bool {
 	const townScenes = 4

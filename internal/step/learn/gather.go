@@ -81,6 +81,7 @@ func (s *sample) finishGroups(afar map[kindAtSite]int) {
 	}
 	s.partTroubles()
 	s.partHouseholds()
+	s.keepStreetsAtHome()
 	s.placeBare(afar)
 	s.scoreGroups()
 }

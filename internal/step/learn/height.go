@@ -1,9 +1,11 @@
 package learn
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // An entry follows its reports, and each small change of it may be right. But the last reports that match a flood may
@@ -50,14 +52,27 @@ func (s *sample) wouldChangeTrouble(p *prior, g *group) bool {
 func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
 	at, ground := g.position(), e.Height.Ground
 	switch {
-	case len(g.pins) == 0 || len(e.Shape) == 0:
+	case len(e.Shape) == 0:
 		return false
+	case len(g.pins) == 0:
+		return ground != nil && s.isOnlyFromAfar(*ground, g)
 	case e.Placers > 1 && !catalog.Outline(e.Shape).Holds(*at, widestNeighbourhoodM/2):
 		return true
 	case ground != nil && !ground.Holds(*at, catalog.AfarM):
 		return true
 	}
 	return count(g.pins, isWitnessed) > 1 && s.liesOffGround(e, g)
+}
+
+// isOnlyFromAfar reports whether g's reports, which have no pins, are known to be all from other towns than some ground, and
+// none places itself there. Evacuees may write so, but so do the witnesses of a namesake, and nobody on that ground says which.
+func (s *sample) isOnlyFromAfar(ground catalog.Disc, g *group) bool {
+	mayBeOfIt := func(it *item) bool {
+		sent := cmp.Or(it.asSent, it.Evidence)
+		isPlacedThere := sent.Source != feature.Nowhere && ground.Holds(sent.Place, catalog.AfarM)
+		return sent.Site == nil || isPlacedThere || ground.Holds(*sent.Site, catalog.AfarM)
+	}
+	return g.size() >= fewestSampled && (g.certain() || g.size() >= sureItems) && !slices.ContainsFunc(g.others, mayBeOfIt)
 }
 
 // isOfOtherTrouble reports whether e is past its height, and few of g's reports tell of any kind that it had then.
@@ -71,15 +86,16 @@ func (s *sample) isOfOtherTrouble(e *catalog.Event, g *group) bool {
 
 func isWitnessed(it *item) bool { return it.witnessed }
 
-// liesOffGround reports whether witnesses have placed e, and g has pins of which none connects with that ground.
+// liesOffGround reports whether witnesses have placed e, and g has pins that do not connect with that ground. A stray or two among many do not.
 func (s *sample) liesOffGround(e *catalog.Event, g *group) bool {
 	if e.Height.Ground == nil || len(g.pins) == 0 {
 		return false
 	}
 	ground := append([]catalog.Disc{*e.Height.Ground}, e.Shape...)
-	return !slices.ContainsFunc(g.pins, func(it *item) bool {
+	connecting := count(g.pins, func(it *item) bool {
 		return slices.ContainsFunc(ground, func(d catalog.Disc) bool { return d.Holds(it.Place, areaScenes*s.sceneM) })
 	})
+	return connecting == 0 || connecting < solidPins && len(g.pins) >= sureItems
 }
 
 // isWaning reports whether g is lighter than e was at its height, and that was enough to show what e is.

@@ -131,7 +131,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		case s.apart(main, part, slight) && len(p.share) >= solidPins, two, isOtherTrouble && len(p.share) >= cutPins:
 			g.giveUp(part)
 			p.heir = part
-		case !clear || isOtherTrouble || !d.mayLose(p) || !d.mayLose(winner):
+		case !clear || isOtherTrouble || areOnOtherGround(winner, p) || !d.mayLose(p) || !d.mayLose(winner):
 		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bars.of(part).ranks(part) && (4*part.mass < main.mass || part.size() < solidPins):
 			// A merge would change little on the board. The part may fade first.
 		default:
@@ -142,6 +142,11 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	if d.announceMerge(merged, winner.ID); len(apart) > 1 {
 		d.shareOut(s, apart)
 	}
+}
+
+// areOnOtherGround reports whether witnesses have placed two events, on ground that does not connect. Only a ruling merges those.
+func areOnOtherGround(a, b *prior) bool {
+	return !a.Stale && !b.Stale && a.Height.Ground != nil && liesAfar(&a.Event, &b.Event)
 }
 
 // isOfUnrelatedKind reports whether most of g's reports surely tell of its kind, and that has nothing to do with e's.

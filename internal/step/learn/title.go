@@ -77,7 +77,8 @@ func (s *sample) areaName(g *group, own []*tally) string {
 		return ""
 	}
 	for _, t := range tallyNames(g.members()) {
-		if (t.name.class > plain || t.name.district) && 3*t.whole >= g.size() && 10*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
+		isUsual := 3*t.whole >= g.size() || t.name.isListedTown() && s.coversGround(g) && 8*t.whole >= g.size()
+		if (t.name.class > plain || t.name.district) && isUsual && 10*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
 			return t.text()
 		}
 	}

@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -213,14 +214,18 @@ func returnNames(t transfer) bool {
 }
 
 // announceTransfer announces t, whose first event keeps so many items: as a merge if
-// an event that was there already takes nearly all, and otherwise as a split.
+// an event that was there already takes nearly all, and otherwise as a split. One to another town is only a move, which hands down no owner.
 func (d *draft) announceTransfer(t transfer, kept int) {
 	from, to := d.shown(t.from.ID), d.shown(t.to.ID)
 	// Reports that an event had only by an alias were never all there is to it.
 	own := count(t.items, func(it *item) bool { return !it.goesBy(t.from.foreign) })
 	takesAll := 3*kept < own && 3*own >= 2*len(t.from.counted)
+	isAfar := !t.from.Stale && liesAfar(t.to.next, &t.from.Event)
 	switch {
-	case from == to, d.ruledApart(from, to) && d.isTold(t):
+	case from == to, d.ruledApart(from, to) && d.isTold(t), isAfar && !t.to.live && d.isTold(t):
+	case isAfar:
+		t.to.Published = t.to.Published || d.known(&t.from.Event)
+		d.announce(ranking.Change{Type: ranking.Split, Note: MovedNote}, []catalog.ID{from}, []catalog.ID{from, to})
 	case t.to.live && !t.to.merged && !t.from.merged && takesAll && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
 		d.noteTaken(t.to.next, &t.from.Event)
@@ -231,6 +236,21 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 			d.announceSplit(from, to)
 		}
 	}
+}
+
+// MovedNote is the note of a split that only tells of a move.
+const MovedNote = "some of its reports now count for the other event"
+
+// liesAfar reports whether witnesses have placed an event, and another's ground, or else its cloudlets, lie well off that.
+func liesAfar(other, placed *catalog.Event) bool {
+	ground := placed.Height.Ground
+	switch {
+	case ground == nil || other.Home() == nil:
+		return false
+	case len(other.Shape) == 0 || other.ErrorM > 0:
+		return !ground.Holds(*other.Home(), catalog.AfarM)
+	}
+	return !slices.ContainsFunc(other.Shape, func(d catalog.Disc) bool { return ground.Holds(d.Centre, d.RadiusM+townM/4) })
 }
 
 // takesItsOwn reports whether some items hold a third of g, or most of its witnesses. Those from afar may be unable to say which place they mean.
