@@ -184,9 +184,12 @@ func (r *reading) addTokens(inText int) {
 		if slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= i && i < a.to && t.class == facility }) {
 			token.Class = trained.Name // The avenue in an address says nothing of roads.
 		}
-		if t.own.class == number && r.inHouse(i) {
+		switch {
+		case t.own.class == number && r.inHouse(i):
 			token.Word = r.word("1").learnt(r.model) // which is no year
-		} else if token.Class != trained.Name {
+		case r.isStormAtWork(i):
+			token.Word = r.word("storm").learnt(r.model)
+		case token.Class != trained.Name:
 			token.Word = t.spelling().learnt(r.model)
 		}
 		if i < inText {

@@ -3,6 +3,7 @@ package feature
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 )
 
 // The strengths of evidence for a kind. A report has every kind with at least
@@ -254,7 +255,7 @@ func (r *reading) readDamage(t *tally, i int) {
 			continue
 		}
 		switch {
-		case other.located:
+		case other.located, thing != nil && r.leadsTo(thing, other):
 			distance += locatedPenalty
 		case j > 0 && r.mentions[j-1].things != 0 && r.before(other.from).class == link:
 			distance += locatedPenalty / 2 // "puente de la calle Olmo caído"
@@ -275,6 +276,11 @@ func (r *reading) readDamage(t *tally, i int) {
 	case m.roles&near == 0:
 		t.add(thing.things, faint, thing.from)
 	}
+}
+
+// leadsTo reports whether one thing is the way to a later one: "the road to Oak School".
+func (r *reading) leadsTo(way, end *mention) bool {
+	return slices.Contains(ways, r.after(way.to-1).own.text) && !r.anyCue(way.to, end.from, cueVerb|cueAnd|cueBut)
 }
 
 func (r *reading) wholeTag(m *mention) bool {

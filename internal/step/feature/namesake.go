@@ -17,6 +17,9 @@ func (r *reading) keepToTown(found []listing, where Where) []listing {
 	var kept []listing
 	for _, l := range found {
 		i := slices.IndexFunc(found, func(town listing) bool { return r.isTownOf(l.hit, town.hit) })
+		if district, isInTown := r.districtInTown(l, found); isInTown {
+			l.place, l.ambiguous, i = district, false, -1
+		}
 		if i < 0 {
 			kept = append(kept, l)
 			continue
@@ -34,6 +37,26 @@ func (r *reading) keepToTown(found []listing, where Where) []listing {
 		}
 	}
 	return kept
+}
+
+// districtInTown returns the one of several listed districts with l's name that lies in a town which the report gives, in any order.
+func (r *reading) districtInTown(l listing, found []listing) (place int, isInTown bool) {
+	if !l.hasNamesakes() || r.gazetteer.extent(l.place) <= compactM {
+		return 0, false
+	}
+	for _, town := range found {
+		isGiven := r.isGivenAsTown(town.hit) || r.mayBeTown(town.hit) && town.from > l.from && !r.anyCue(l.to, town.from, cueAnd|cueBut|cueVerb) && r.clauseStart(town.from) <= l.from
+		if middle := r.gazetteer.At(town.place); isGiven && !town.hasNamesakes() {
+			if place, _ = r.gazetteer.nearest(l.names, nil, &middle); r.gazetteer.At(place).Distance(middle) <= townM/2 {
+				return place, true
+			}
+		}
+	}
+	return 0, false
+}
+
+func (l listing) hasNamesakes() bool {
+	return slices.ContainsFunc(l.names, func(n listedName) bool { return n.place != l.names[0].place })
 }
 
 // isTownOf reports whether the report gives town as the one that another place is in. It does
