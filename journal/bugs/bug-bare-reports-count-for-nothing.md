@@ -22,3 +22,5 @@ but only for their own kind, and only in a true event or a nameless, rough one a
 
 **What stays.** Bare reports have no guard, so those that come after an epoch's last `Learn` get their row an epoch later. They stay uncounted where they are under a quarter of their kind's reports at the cloudlet and no one event fits,
 or are fewer than its reports of other towns' events. [The scores](../hard-rules-after-learning.md) say why.
+
+**A second fire in the town** would be the one event that fits, and would take the shelter's. So a fire or a leak "in the shelter" is now read as at the cloudlet (`TestAFireInTheShelterIsNoPartOfTheTownsOtherFire`).

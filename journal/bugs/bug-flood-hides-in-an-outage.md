@@ -15,6 +15,8 @@ A flood or the like takes no pins of unrelated kinds. An ID whose counted report
 
 **Test.** `events.TestTwoHeavyUnrelatedTroublesAreNeverOneRow`: any two of four troubles, over a town or at one school, with up to 60% telling of both.
 
+An entry that an earlier release made of two troubles keeps its ID, and so its owner, with the kind that titled it (`learn.TestAnEntryOfTwoTroublesKeepsItsIDWithItsKind`).
+
 **Found on the way.** Those who wrote the town's name could make a second flood on the same ground as those who did not. An area now takes a group of its kind that has about its own ground (`shareGround`).
 
 **Cost.** A fire and a gas leak at one school are two rows once each has eight reports of its own. [The scores](../hard-rules-after-learning.md) are level.

@@ -129,3 +129,13 @@ func TestHouseholdsInSeveralTownsShareNoRow(t *testing.T) {
 		}
 	})
 }
+
+func TestAFireInTheShelterIsNoPartOfTheTownsOtherFire(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.say(30, "Fire at Tupelo School", within(20, origin))
+	s.say(4, "We are at the shelter and our street is on fire|There is a fire on the way to the shelter", unpinned)
+	s.rank()
+	s.say(40, "The shelter is on fire|There is a fire in the shelter|Hay un incendio en el refugio|Fire at the shelter, hurry", unpinned)
+	s.wantAt(s.want(s.after(2), "fire", 44, 30)[0], 100, s.rules().Sites["p0"])
+}

@@ -54,6 +54,8 @@
 //
 // "False alarm" ends the report that it corrects, or else its sender's last report. The form's "Take back" needs no reading.
 //
+// A hurricane that opens a clause is read as "the storm", unless the text gives a past year or storm (storm.go).
+//
 // One clause of trouble is enough for a vote. Forwards count once if they are marked, as by "Fwd:" or "RT", and have one whole
 // text. They are their first sender's report, and as new as the last copy.
 package feature

@@ -32,6 +32,9 @@ func (r *reading) saysHere(f *Features) (says certainty) {
 			if slices.Contains(thisWords, before.own.text) && r.before(i-1).as.sense.roles&near != 0 && !slices.Contains(elsewhereBefore, r.before(i-1).own.text) {
 				return surely
 			}
+			if r.isShelterInPeril(f, i) {
+				return surely
+			}
 		case !slices.Contains(hereWords, t.own.text) || slices.Contains(elsewhereBefore, before.own.text):
 		case slices.Contains(stressedBefore, before.own.text), slices.Contains(stressedAfter, after.own.text), i >= r.inBox:
 			return surely
@@ -40,6 +43,16 @@ func (r *reading) saysHere(f *Features) (says certainty) {
 		}
 	}
 	return says
+}
+
+// isShelterInPeril reports whether token i is "the shelter", in a clause that tells of a fire or a leak in it.
+// Its sender is there. People only go to it, or come from it, with other words before it.
+func (r *reading) isShelterInPeril(f *Features, i int) bool {
+	from := r.clauseStart(i)
+	lead, perils := r.leadOf(hit{from: i}, from), r.sorts.fire|r.sorts.leaks
+	isThere := lead < from || slices.Contains(within, r.tokens[lead].own.text) && !r.anyPerson(from, lead)
+	return r.tokens[i].as.key == "shelter" && lead == i-2 && isThere && perils.Has(f.Kind) &&
+		slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&perils != 0 && r.clauseStart(m.from) == from && !r.anyCue(min(m.from, i), max(m.from, i), cueAnd|cueBut) })
 }
 
 var (

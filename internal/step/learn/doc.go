@@ -14,7 +14,7 @@
 //     grouped by name (unpinned.go), and small groups join the events that they tell of (adopt.go).
 //
 // Linking then gives the reports that no pin places to their events, across a whole region (link.go).
-// Three rules come last, and hold whatever the odds have said (troubles.go, households.go, sites.go).
+// Four rules come last, and hold whatever the odds have said (troubles.go, households.go, streets.go, sites.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
@@ -62,6 +62,7 @@
 //   - One of the event's names, with at most one typo, unless the report gives another town, or other places have the name too
 //     and the pin lies elsewhere.
 //   - One word of the landmark, as in "old Pelican", unless another landmark has the word, or the pin lies elsewhere.
+//   - A street of a flood or the like that covers ground, only if the cloudlet is within 5 km of that, or the street is its usual name.
 //   - The event's town, unless the report gives its own house or building, and the event is no flood.
 //   - A coarse pin around the event, unless another event is nearly as likely, or the report names another place.
 //   - Its kind alone, unless over a quarter of that kind's placed reports at the cloudlet are of other events. An event at
@@ -78,6 +79,7 @@
 //
 // A wide event also has an `area` of circles. An event over 10 km across gives its `densest` parts, as up to five circles. A
 // title is the kind and the commonest name, or else the nearest listed place: "Fire at Cypress School", "Fire 6 km NE of Jacmel".
+// A wide event goes by its town if an eighth of its reports give that, and by no street that under about a fifth give while a listed place is near.
 // Two events may have the same title.
 //
 // # IDs
@@ -99,7 +101,8 @@
 //     kind that it lacked then, unless that is its cause. However heavy an unrelated trouble is, it gets no ID whose reports
 //     surely tell of another.
 //   - When witnesses pin its name somewhere else, that is another event. Once three senders have pinned an event, its ID stays on
-//     ground that connects with theirs.
+//     ground that connects with theirs, and it merges with an event on other ground only by a ruling. Once all its reports are from
+//     other towns' cloudlets, and none places itself there, they are another event.
 //   - When the lexicon or gazetteer changes, the event follows its reports. If two events merge, and loading the old file does
 //     not separate them, a split by name does.
 //   - When a merge or an alias is undone, the old IDs return, unless pins have since shown that the alias was right, or a
@@ -119,6 +122,8 @@
 //
 // Every merge and split is announced, but fading is not. A few reports also change events whenever the catalog changes, and each
 // ranking counts them exactly in `moved`.
+//
+// Reports that go to an event in another town are announced only as a move, which hands down no owner or ticket.
 //
 // A move that takes a quarter of one event, or makes up most of another, is also announced as a `split`, which ends no ID. For an
 // unranked event the quarter is only estimated, and a move of most of the reports that it was ranked with is announced too. With

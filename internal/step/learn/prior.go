@@ -105,9 +105,10 @@ func (p *prior) findHeir(s *sample) {
 	stays := false
 	// An ID stays with the reports that place it, however many bare ones it has had.
 	isPlaced := count(class, func(it *item) bool { return it.group.atSite() == nil && !s.isBare(it) && it.liesIn(p.Shape) }) >= solidPins
-	for _, share := range partition(class, groupOf) {
+	shares := partition(class, groupOf)
+	for _, share := range shares {
 		g, mass := share[0].group, massOf(share)
-		if s.isStranger(p, g) || isPlaced && g.atSite() != nil {
+		if s.isStranger(p, g) || isPlaced && g.atSite() != nil || s.isSecondTrouble(p, g, shares) {
 			continue
 		}
 		// A few strays of a new event next door do not carry the ID there.

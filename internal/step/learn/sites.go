@@ -99,25 +99,23 @@ func toldFromAfar(items []*item) map[kindAtSite]int {
 	return told
 }
 
-// talkOf returns the group that fits a crowd's bare reports, or nil. It is in the cloudlet's town, and has so many in a hundred of the
-// crowd's reports that say where they are. Unless it covers ground or is at the cloudlet itself, it has the fewest reports that are given.
-func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) *group {
-	placed := filter(crowd.items, func(it *item) bool {
-		return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
-	})
+// talkOf returns the group that fits a crowd's bare reports, or nil. That is one at the cloudlet itself, or else one in its town
+// that has so many in a hundred of the crowd's placed reports. Unless its kind covers ground, it must have the fewest reports given.
+func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
+	placed := filter(crowd.items, func(it *item) bool { return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM)) })
 	if s.kinds.Of(crowd.kind).Spreads() {
 		fewest = solidPins
 	}
 	for _, own := range partition(filter(placed, func(it *item) bool { return !it.loose() }), groupOf) {
-		g := own[0].group
-		if 100*len(own) < percent*len(placed) || g.kind != crowd.kind {
-			continue
-		}
-		if at := g.whereabouts(); at != nil && (*at == crowd.site || g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM) {
+		switch g, at := own[0].group, own[0].group.whereabouts(); {
+		case g.kind != crowd.kind || at == nil:
+		case len(g.pins) > 0 && *at == crowd.site:
 			return g
+		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM:
+			talk = g
 		}
 	}
-	return nil
+	return talk
 }
 
 // isOtherThanSite reports whether g is at a cloudlet, and other has too few of its kind's reports there to keep the bare ones.

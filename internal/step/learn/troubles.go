@@ -41,6 +41,14 @@ func (s *sample) areTwoTroubles(a, b *group) bool {
 	return areBothHeavy(x, y) || s.coversGround(a) && s.coversGround(b) && min(x, y) >= solidPins
 }
 
+// isSecondTrouble reports whether p holds both g and a group of its own kind, which are two troubles. Its ID stays with its kind.
+func (s *sample) isSecondTrouble(p *prior, g *group, shares [][]*item) bool {
+	kind := s.kinds.Number(p.Kind)
+	return g.kind != kind && !p.Stale && slices.ContainsFunc(shares, func(share []*item) bool {
+		return share[0].group.kind == kind && len(share) >= cutPins && s.areTwoTroubles(share[0].group, g)
+	})
+}
+
 // partTroubles takes out of each group the heavy troubles that are unrelated to its own.
 func (s *sample) partTroubles() {
 	for _, g := range slices.Clone(s.groups) {
