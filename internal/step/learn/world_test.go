@@ -21,8 +21,8 @@ var origin = geo.FromDegrees(29.31234, -89.92345)
 // at is the point so many metres east and north of origin.
 func at(east, north int64) *geo.Point { return new(origin.Move(east, north)) }
 
-// bare is the event of those who give no place. They may count only by their cloudlet, and for their own kind:
-// in a true event, or in a nameless one that is roughly at that cloudlet.
+// bare is the event of those who give no place. All those of one kind at one cloudlet must count for one event of
+// that kind: a true event, or a nameless one that is roughly at that cloudlet.
 const bare = "bare"
 
 // crowd is a number of people who send like reports.
@@ -186,10 +186,11 @@ func (w *world) judge() (ids map[string]catalog.ID, faults []string) {
 	labels := w.labels()
 	for i, id := range labels {
 		truth := w.truth[i]
-		if truth == bare && w.mayCountBare(labels, i) {
+		if truth == bare {
+			if !w.countsAsBare(labels, i) {
+				faults = append(faults, fmt.Sprintf("bare report %d counts for %v", i, id))
+			}
 			continue
-		} else if truth == bare {
-			truth = ""
 		}
 		both[pair{truth, id}]++
 		ofTruth[truth]++
@@ -213,11 +214,16 @@ func (w *world) judge() (ids map[string]catalog.ID, faults []string) {
 	return ids, faults
 }
 
-// mayCountBare reports whether the i-th report, which is bare, may have its label.
-func (w *world) mayCountBare(labels []catalog.ID, i int) bool {
+// countsAsBare reports whether the i-th report, which is bare, has the label that it must.
+func (w *world) countsAsBare(labels []catalog.ID, i int) bool {
 	e, report := w.catalog.Find(labels[i]), w.evidence[i]
 	if e == nil || e.Reach.NearKm == 0 || catalog.NewKinds(w.rules).Number(e.Kind) != report.Kind {
 		return false
+	}
+	for j, other := range w.evidence {
+		if w.truth[j] == bare && other.Kind == report.Kind && *other.Site == *report.Site && labels[j] != e.ID {
+			return false
+		}
 	}
 	isRough := len(e.Names) == 0 && e.ErrorM >= 1000 && *e.Home() == *report.Site
 	return isRough || w.truth[slices.Index(labels, e.ID)] != bare
