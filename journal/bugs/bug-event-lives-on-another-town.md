@@ -12,11 +12,13 @@
 - Every split that learning announced handed down the owner.
 
 **Fix.** `learn/streets.go` and the matcher keep such a report in its cloudlet's town. Placed events merge only where their ground connects (`liesAfar`). A group that is all from other towns' cloudlets does not inherit a placed event's ID (`isOnlyFromAfar`).
-Reports that go to another town are announced with the note of a move, which incidents already take to hand nothing down. So no stored announcement changes its meaning.
+Reports that go over 2 km off the ground are announced with the note of a move, which incidents already take to hand nothing down. So no stored announcement changes its meaning.
 
 **Tests.** `events.TestAFloodThatEbbsNeitherJoinsNorLivesOnTheNextTowns` and `TestANamesakeInAnotherTownGetsNeitherThePlaceNorTheOwner`.
+
+Two of `learn`'s tests part a fire from its namesake 3 km away. They now expect the note on that split.
 
 **Cost.** If only evacuees go on writing of an event, and give no town, their reports become a new row with no position.
 
 **What the reports cannot decide.** While the old fire still has witnesses in the window, unpinned reports of its namesake count for it, since evacuees write the same words.
-A visitor who names only a street at the ebbed town's cloudlet counts for that town. With a fifth of the next town's people doing so, one story in about fifty kept a row of 15 there.
+A visitor who names only a street at the ebbed town's cloudlet counts for that town. With a fifth of the next town's people doing so, the 55th random story kept a row of 15 there.

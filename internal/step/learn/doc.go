@@ -123,7 +123,7 @@
 // Every merge and split is announced, but fading is not. A few reports also change events whenever the catalog changes, and each
 // ranking counts them exactly in `moved`.
 //
-// Reports that go to an event in another town are announced only as a move, which hands down no owner or ticket.
+// Reports that go to an event over 2 km off their own ground are announced only as a move, which hands down no owner or ticket.
 //
 // A move that takes a quarter of one event, or makes up most of another, is also announced as a `split`, which ends no ID. For an
 // unranked event the quarter is only estimated, and a move of most of the reports that it was ranked with is announced too. With

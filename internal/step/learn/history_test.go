@@ -86,7 +86,7 @@ func TestTakingCountedReportsIsASplit(t *testing.T) {
 		name     string
 		newest   bool
 		announce []ranking.Change
-	}{{"counted", false, []ranking.Change{{Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}}}}, {"never counted", true, nil}} {
+	}{{"counted", false, []ranking.Change{{Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}, Note: MovedNote}}}, {"never counted", true, nil}} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t, 8)
 			w.tell(blaze).wantReview()
@@ -335,7 +335,7 @@ func TestASplitMustShowInTwoReviewsRunning(t *testing.T) {
 	w.tell(parted...).wantReview()
 	w.tell(whole...).wantReview()
 	w.tell(parted...).wantReview()
-	w.wantReview("split [E-6] [E-6 E-7]")
+	w.wantReview("split [E-6] [E-6 E-7] " + MovedNote)
 	w.wantIDs(ids{"a": 6, "b": 7})
 }
 

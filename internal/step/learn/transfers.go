@@ -214,7 +214,7 @@ func returnNames(t transfer) bool {
 }
 
 // announceTransfer announces t, whose first event keeps so many items: as a merge if
-// an event that was there already takes nearly all, and otherwise as a split. One to another town is only a move, which hands down no owner.
+// an event that was there already takes nearly all, and otherwise as a split. One to other ground is only a move, which hands down no owner.
 func (d *draft) announceTransfer(t transfer, kept int) {
 	from, to := d.shown(t.from.ID), d.shown(t.to.ID)
 	// Reports that an event had only by an alias were never all there is to it.
