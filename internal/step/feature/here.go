@@ -51,8 +51,10 @@ func (r *reading) isShelterInPeril(f *Features, i int) bool {
 	from := r.clauseStart(i)
 	lead, perils := r.leadOf(hit{from: i}, from), r.sorts.fire|r.sorts.leaks
 	isThere := lead < from || slices.Contains(within, r.tokens[lead].own.text) && !r.anyPerson(from, lead)
-	return r.tokens[i].as.key == "shelter" && lead == i-2 && isThere && perils.Has(f.Kind) &&
-		slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&perils != 0 && r.clauseStart(m.from) == from && !r.anyCue(min(m.from, i), max(m.from, i), cueAnd|cueBut) })
+	tellsOfIt := func(m mention) bool {
+		return m.words&perils != 0 && r.clauseStart(m.from) == from && !r.anyCue(min(m.from, i), max(m.from, i), cueAnd|cueBut)
+	}
+	return r.tokens[i].as.key == "shelter" && lead == i-2 && isThere && perils.Has(f.Kind) && slices.ContainsFunc(r.mentions, tellsOfIt)
 }
 
 var (

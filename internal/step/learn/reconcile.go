@@ -146,7 +146,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 
 // areOnOtherGround reports whether witnesses have placed two events, on ground that does not connect. Only a ruling merges those.
 func areOnOtherGround(a, b *prior) bool {
-	return !a.Stale && !b.Stale && a.Height.Ground != nil && liesAfar(&a.Event, &b.Event)
+	return a.isPlaced() && b.isPlaced() && liesAfar(&a.Event, *b.Height.Ground)
 }
 
 // isOfUnrelatedKind reports whether most of g's reports surely tell of its kind, and that has nothing to do with e's.

@@ -102,7 +102,9 @@ func toldFromAfar(items []*item) map[kindAtSite]int {
 // talkOf returns the group that fits a crowd's bare reports, or nil. That is one at the cloudlet itself, or else one in its town
 // that has so many in a hundred of the crowd's placed reports. Unless its kind covers ground, it must have the fewest reports given.
 func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
-	placed := filter(crowd.items, func(it *item) bool { return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM)) })
+	placed := filter(crowd.items, func(it *item) bool {
+		return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
+	})
 	if s.kinds.Of(crowd.kind).Spreads() {
 		fewest = solidPins
 	}

@@ -220,10 +220,10 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 	// Reports that an event had only by an alias were never all there is to it.
 	own := count(t.items, func(it *item) bool { return !it.goesBy(t.from.foreign) })
 	takesAll := 3*kept < own && 3*own >= 2*len(t.from.counted)
-	isAfar := !t.from.Stale && liesAfar(t.to.next, &t.from.Event)
+	isAfar := t.from.isPlaced() && liesAfar(t.to.next, *t.from.Height.Ground)
 	switch {
 	case from == to, d.ruledApart(from, to) && d.isTold(t), isAfar && !t.to.live && d.isTold(t):
-	case isAfar:
+	case isAfar && (!takesAll || !t.to.live || t.to.isPlaced()):
 		t.to.Published = t.to.Published || d.known(&t.from.Event)
 		d.announce(ranking.Change{Type: ranking.Split, Note: MovedNote}, []catalog.ID{from}, []catalog.ID{from, to})
 	case t.to.live && !t.to.merged && !t.from.merged && takesAll && !d.ruledApart(from, to):
@@ -241,11 +241,15 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 // MovedNote is the note of a split that only tells of a move.
 const MovedNote = "some of its reports now count for the other event"
 
-// liesAfar reports whether witnesses have placed an event, and another's ground, or else its cloudlets, lie well off that.
-func liesAfar(other, placed *catalog.Event) bool {
-	ground := placed.Height.Ground
+// isPlaced reports whether witnesses have placed p. They have not if they prove to be a family that told of it from home.
+func (p *prior) isPlaced() bool {
+	return p.Height.Ground != nil && !p.Stale && !slices.ContainsFunc(p.items, wasHeard) && !slices.ContainsFunc(p.counted, wasHeard)
+}
+
+// liesAfar reports whether an event's shape, or else its cloudlets, lie well off some ground.
+func liesAfar(other *catalog.Event, ground catalog.Disc) bool {
 	switch {
-	case ground == nil || other.Home() == nil:
+	case other.Home() == nil:
 		return false
 	case len(other.Shape) == 0 || other.ErrorM > 0:
 		return !ground.Holds(*other.Home(), catalog.AfarM)
