@@ -99,8 +99,8 @@ func toldFromAfar(items []*item) map[kindAtSite]int {
 	return told
 }
 
-// talkOf returns the group that fits a crowd's bare reports, or nil. That is one at the cloudlet itself, or else one in its town
-// that has so many in a hundred of the crowd's placed reports. Unless its kind covers ground, it must have the fewest reports given.
+// talkOf returns the group that fits a crowd's bare reports, or nil. That is one at the cloudlet itself with over a quarter of the
+// crowd's placed reports, or else one in its town with so many in a hundred. Unless its kind covers ground, that must have the fewest given.
 func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 	placed := filter(crowd.items, func(it *item) bool {
 		return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
@@ -111,7 +111,7 @@ func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 	for _, own := range partition(filter(placed, func(it *item) bool { return !it.loose() }), groupOf) {
 		switch g, at := own[0].group, own[0].group.whereabouts(); {
 		case g.kind != crowd.kind || at == nil:
-		case len(g.pins) > 0 && *at == crowd.site:
+		case len(g.pins) > 0 && *at == crowd.site && 100*len(own) > (100-talkPercent)*len(placed):
 			return g
 		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM:
 			talk = g
