@@ -6,11 +6,11 @@
 //
 //   - Settings, `cluster.json`; the hubs' memo: 3.
 //   - The dialect: 4.
-//   - The computation (`/v1/steps`): 7.
+//   - The computation (`/v1/steps`): 8.
 //   - `held.cache`: 5.
 //   - A cloudlet's or mirror's folder: 6.
 //   - The ledger and backups: 8.
-//   - Calls in the ledger: 8.
+//   - Calls in the ledger: 9.
 //   - The hubs' log, snapshot and witness; `cluster-history`: 2.
 //   - Budget file: 1.
 //   - The link: 5.
