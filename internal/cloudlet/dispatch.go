@@ -17,7 +17,7 @@ func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 	yielding := u.health.alarm.Load().Yielding
 	return map[dispatch.Topic]dispatch.Handler{
 		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick, dispatch.Canvass: u.canvass, dispatch.Hidden: u.health.takeHidden,
-		dispatch.Homeward: yielding(u.health.outbox.Answer(u.link.Budget, u.health.rules.Load().Settings.Epoch())), dispatch.Carry: carrier.Carry(u.log, u.health.rules.Load, u.health.outbox.IsGone),
+		dispatch.Homeward: yielding(u.health.outbox.Serve(u.link.Budget, u.health.rules.Load().Settings.Epoch())), dispatch.Carry: carrier.Carry(u.log, u.health.rules.Load, u.health.outbox.IsGone),
 		dispatch.Claims: yielding(u.strays.Claims), dispatch.Verdicts: u.strays.Hear, dispatch.Replies: u.health.replies.Take,
 		dispatch.Endings: u.strays.Endings(u.health.rules.Load().Settings),
 		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,

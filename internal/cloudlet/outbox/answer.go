@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -33,7 +34,28 @@ func (p *pace) spend(cost time.Duration) (owed time.Duration) {
 	return owed
 }
 
-// Answer returns the dispatch.Handler for a link with a budget for each epoch.
+// Serve returns the dispatch.Handler for a link with a budget for each epoch. It is Answer, but sends
+// what is larger than half an epoch's share in pieces of that size, half an epoch apart, so that no call waits behind it.
+func (b *Box) Serve(budget int64, epoch time.Duration) func(context.Context, []byte) ([]byte, error) {
+	answer, size := b.Answer(budget, epoch), max(int(budget/budgetShare/2), 1)
+	var rest atomic.Pointer[[]byte]
+	return func(ctx context.Context, question []byte) (data []byte, err error) {
+		if unsent := rest.Swap(nil); len(question) == 0 && unsent != nil {
+			if data = *unsent; !sleep.For(ctx, b.pace.spend(epoch/2)-epoch/2) {
+				return nil, ctx.Err()
+			}
+		} else if data, err = answer(ctx, question); len(data) <= size {
+			return data, err
+		}
+		piece, unsent := homeward.Cut(data, size)
+		if unsent != nil {
+			rest.Store(&unsent)
+		}
+		return piece, nil
+	}
+}
+
+// Answer returns what answers each of a link's questions whole.
 func (b *Box) Answer(budget int64, epoch time.Duration) func(context.Context, []byte) ([]byte, error) {
 	share := max(int(budget/budgetShare), 1)
 	costOf := func(bytes int) time.Duration { return epoch * time.Duration(min(bytes, share)) / time.Duration(share) }

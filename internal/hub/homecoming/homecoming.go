@@ -38,7 +38,7 @@ func (h Hall) Meet(ctx context.Context, cloudlet string, asker *dispatch.Asker) 
 
 func (h Hall) ask(ctx context.Context, cloudlet string, asker *dispatch.Asker, q homeward.Question) {
 	q.Restored = h.Calls.Restored()
-	asker.Pose(dispatch.Homeward, q.Encode(), func(data []byte, err error) {
+	pose(asker, q.Encode(), nil, func(data []byte, err error) {
 		var next homeward.Question
 		if err == nil {
 			next, err = h.reply(ctx, cloudlet, data)
@@ -56,6 +56,17 @@ func (h Hall) ask(ctx context.Context, cloudlet string, asker *dispatch.Asker, q
 			}
 		}
 		h.ask(ctx, cloudlet, asker, next)
+	})
+}
+
+// pose asks a question, and then for each further piece of its answer.
+func pose(asker *dispatch.Asker, question, pieces []byte, answered func([]byte, error)) {
+	asker.Pose(dispatch.Homeward, question, func(data []byte, err error) {
+		if answer, isWhole := homeward.Join(pieces, data); isWhole || err != nil {
+			answered(answer, err)
+		} else {
+			pose(asker, nil, answer, answered)
+		}
 	})
 }
 
