@@ -6,4 +6,5 @@
 - **Fix:** An answer over half an epoch's share travels in pieces of that size, half an epoch apart. The hub asks for each (`homeward/pieces.go`).
 - **A wrong guess:** Pieces of a whole share were not enough. In one run of three the call still took 31 s. The likely cause is that the first piece is sent again and again into the cut, and those bytes count against the budget too.
 - **Test:** `outbox.TestOneLargeDecisionKeepsToItsShareOfTheBudget`.
-- **Cost:** That decision takes about five epochs to come home on such a budget, and later ones wait behind it. A link that breaks meanwhile starts it again.
+- **Result:** With half-share pieces the script was right in three runs of three.
+- **Cost:** On such a budget that decision takes minutes to come home (124 s at 30 s epochs with whole-share pieces; not measured with the halves), and later ones wait behind it. A link that breaks meanwhile starts it again.
