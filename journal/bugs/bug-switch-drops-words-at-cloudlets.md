@@ -11,5 +11,5 @@
 | A site's board forgot the team of a carried call | The switch empties its record of decisions | It asks the hubs once |
 
 - **Tests:** `store.TestWhatASwitchKeepsOfACountedLog`, `cloudlet.TestAPleaThatAnEarlierReleasePassedOverIsSentInTheNextOperation`, `ledger.TestAClosedCallComesAgainOnlyIfItsCloudletHasRecalledIt`, `outage.TestASiteKnowsWhoHasItsCarriedCalls`.
-- **Wrong at first:** Any copy with a time to lapse was taken for counted. An unconfirmed one has that too, and the case on real processes still failed.
+- **Wrong at first:** Any copy with a time to lapse was taken for counted. An unconfirmed one has that too, and the case on real processes still failed. And a site asked for its decisions only if a carried call lay below the floor, so its test failed whenever no ranking had counted the call yet.
 - **Cost:** A recalled call opens without its old decisions. What is kept outlasts the ended operation's purge. A cloudlet reads again each report with a digit since the oldest absence in the fleet began, before it follows.

@@ -92,6 +92,7 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	}
 	maps.Copy(k.kept, k.overlooked)
 	maps.Copy(k.kept, k.recalled)
+	next.HasCalls = len(k.kept) > 0
 	maps.DeleteFunc(k.kept, func(seq uint64, _ bool) bool { return next.has(seq) || !ended.has(seq) })
 	next.Kept, next.Overlooked, next.Recalled = slices.Sorted(maps.Keys(k.kept)), slices.Sorted(maps.Keys(k.overlooked)), slices.Sorted(maps.Keys(k.recalled))
 	next.Sent = h.Sent
@@ -269,7 +270,7 @@ func (k *keeper) correctedCall(seq uint64) (versions []uint64, _ error) {
 }
 
 // KeepsCalls reports whether the running operation has any of an earlier one's.
-func (s *Store) KeepsCalls() bool { return len(s.scope().Kept) > 0 }
+func (s *Store) KeepsCalls() bool { return s.scope().HasCalls }
 
 // Owed returns the reports that must go to the hubs again, if their cursor has not passed a seq since the running operation began.
 func (s *Store) Owed(cursor uint64) []uint64 {

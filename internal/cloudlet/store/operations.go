@@ -25,6 +25,8 @@ type share struct {
 	operation.Warning
 	// Kept are the earlier reports that it has too, for the sake of their calls.
 	Kept seqList `json:"kept,omitempty"`
+	// HasCalls means that it has any of an earlier operation's, among those or after the Floor.
+	HasCalls bool `json:"has_calls,omitempty"`
 	// Counted are reports after the Floor that an earlier operation has counted, and so stay there.
 	Counted stretches `json:"counted,omitempty"`
 	// Overlooked and Recalled go to the hubs although their cursor has passed them, and stood at Sent.

@@ -2,6 +2,7 @@ package calls
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -81,6 +82,7 @@ func (r *Register) Restored() uint64 { return milliOf(r.journal.RebornAt()) }
 
 // Unheard returns about so many bytes of JSON of the decisions that a node lacks, the newest first, and what it has heard with them.
 func (r *Register) Unheard(watched []homeward.Watch, bytes int) (decisions []call.Decision, heard []homeward.Watch, _ error) {
+	_ = r.CatchUp(context.Background(), Patience) // A node may ask only once, just after a switch. An index that stays behind says what it has.
 	err := r.view(func(x index) error {
 		decisions, heard = x.unheard(watched, bytes)
 		return nil
