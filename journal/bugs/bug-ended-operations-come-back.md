@@ -15,3 +15,5 @@
 
 - **Cost:** A cloudlet writes a byte or two for each carried call with every commit. The provisional IDs that an away site gave after a drill lead nowhere.
 - **Not fixed:** Such a bundle still brings a closed call back if its cloudlet never heard that anyone had acted on it, or if the operation is not purged yet.
+
+`crest-bench whole --operations --seed 760101`, one of 24 new seeds, then showed one more. A hub was cut off, and its desk took a call. The other hubs got that call too, and closed it. After the switch the first hub came back with its copy, and the call was open again: the list of closed calls has only those that their cloudlets have yet to send. A copy that its cloudlet had sent before a switch is now left out. The test is `operation.TestWhichCallsAnEndedOperationHadGot`. The seed fails without the fix, and passes with it.

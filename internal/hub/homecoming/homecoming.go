@@ -97,7 +97,7 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 		switch {
 		case err != nil:
 			err = &ledger.Refusal{Reason: err.Error()}
-		case !outlasts:
+		case !outlasts, it.Call != nil && h.Ledger.OrderFor(it.Call.Producer).HadSent(&it.Call.Call):
 		case it.Decision != nil:
 			err = h.Calls.Adopt(ctx, []call.Decision{*it.Decision})
 		case it.Event != nil:

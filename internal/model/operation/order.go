@@ -15,6 +15,16 @@ type Order struct {
 	Handovers map[ID]Handover `json:"handovers,omitempty"`
 }
 
+// HadSent reports whether a call of the order's cloudlet had reached the hubs in an operation that has ended. It was then carried over, or closed.
+func (o Order) HadSent(c *call.Call) bool {
+	for id, h := range o.Handovers {
+		if isEarlier := c.Seq != 0 && c.Received.Before(id.Time()); isEarlier && c.Says == call.Danger && (c.Seq <= h.Sent || slices.Contains(h.Done, c.Seq)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Handover is what the hubs had from one cloudlet when an operation ended. A zero one says that they had nothing.
 type Handover struct {
 	// Drift is as in an Operation, for this cloudlet alone.
