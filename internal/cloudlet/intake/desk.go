@@ -18,6 +18,8 @@ type note struct {
 	Open *visitor `json:"open,omitempty"`
 	// BrokeOff means that this form has been saved only from posts that broke off.
 	BrokeOff bool `json:"broke_off,omitempty"`
+	// ResumedAt is the version that this form last saved without finding those before it, which are elsewhere or in an ended operation.
+	ResumedAt int `json:"resumed_at,omitempty"`
 	// Branches has the ids, between spaces, of the forms that this one's changed words became when their posts broke off.
 	Branches string `json:"branches,omitempty"`
 	// Closed means that nobody can act as this form or this sender again.

@@ -49,14 +49,17 @@ func (p *history) removedSince(shown int, photo store.Digest) bool {
 }
 
 func (h *handler) historyOf(reporter, form string) (past history, err error) {
-	for {
-		next, photos, err := h.Store.FindWithPhotos(reporter, report.VersionID(form, past.versions+1))
-		if errors.Is(err, store.ErrNotFound) {
-			return past, nil
-		} else if err != nil {
+	for version, resumedAt := 1, h.book.read(form).ResumedAt; ; version++ {
+		switch next, photos, err := h.Store.FindWithPhotos(reporter, report.VersionID(form, version)); {
+		case err == nil:
+			past.add(version, next, photos)
+		case !errors.Is(err, store.ErrNotFound):
 			return history{}, err
+		case version >= resumedAt:
+			return past, nil
+		default:
+			version = resumedAt - 1
 		}
-		past.add(past.versions+1, next, photos)
 	}
 }
 
@@ -128,7 +131,9 @@ func (h *handler) sightOf(f *page.Fields, past *history) (sight, error) {
 	seen := sight{words: true, photos: slices.Clone(past.photos)}
 	for version := f.Version; version < past.versions; version++ {
 		earlier, photos, err := h.Store.FindWithPhotos(past.newest.Report.Reporter, report.VersionID(f.ID, version))
-		if err != nil {
+		if errors.Is(err, store.ErrNotFound) {
+			return sight{}, nil
+		} else if err != nil {
 			return sight{}, err
 		}
 		seen.words = seen.words && past.says(wordsOf(earlier.Report))
@@ -242,6 +247,9 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		f.note(page.EarlierIsElsewhere)
 	} else if before > past.versions && f.Photos > 0 && !f.Drop && !words.Withdraws {
 		f.note(page.PhotosStayBehind)
+	}
+	if before > past.versions {
+		h.amend(f.ID, func(n *note) { n.ResumedAt = before + 1 })
 	}
 	if next.Report.ID, next.Report.Reporter = report.VersionID(f.ID, before+1), reporter; before > 0 {
 		next.Report.CorrectsID = report.VersionID(f.ID, before)
