@@ -55,13 +55,25 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 
 // leavesTheLast reports whether a ranking that is late already should go without the last fiftieth of a fleet, however
 // much time their links still have for q, since answers have stopped coming. A revision takes them in at no further exchange.
+// At a failover's deadline it goes without any minority, since the election has used up their time.
 func (a *attempt) leavesTheLast(waiting int, q *question) bool {
-	const share = 50
-	c, j := a.c, a.job
-	if j != c.regular || j.learns || waiting == 0 || share*waiting > len(a.peers) {
+	c, j, share := a.c, a.job, 50
+	if j != c.regular || j.learns || waiting == 0 {
+		return false
+	}
+	if c.isFailoverDue(j) {
+		share = 2
+	}
+	if share*waiting > len(a.peers) {
 		return false
 	}
 	return !a.tentative(q) && c.reached(c.publishBy(j)) && c.reached(j.heard.Add(lagAfter))
+}
+
+// isFailoverDue reports whether this hub took over after a job's cut, early enough to publish in time, and must do so now.
+func (c *Coordinator) isFailoverDue(j *job) bool {
+	cut := c.cutOf(j)
+	return !c.config.Alone && c.startedAt.After(cut) && c.startedAt.Before(cut.Add(waitBy)) && c.reached(cut.Add(gatherBy+c.ownDelay()))
 }
 
 // fellSilent reports whether a ranking lacks only the pushes of a few cloudlets whose first packet after the cut is overdue,
