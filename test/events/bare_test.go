@@ -64,6 +64,7 @@ func TestMoreReportsOfAnEventNeverLowerItsScore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		v := newValley(t)
 		home, tr := v.towns[0], rapid.SampledFrom(bareTroubles).Draw(t, "trouble")
+		tr.alone = strings.Replace(tr.alone, "The shelter is on fire", "Everything is on fire", 1) // the shelter's is another fire
 		scene := within(20, home.middle)
 		if tr.kind != "fire" && tr.kind != "gas" {
 			scene = within(800, home.middle)

@@ -59,7 +59,7 @@ func (s *sample) placeBare(afar map[kindAtSite]int) {
 	sortDown(crowds, massOf)
 	var founded []*group
 	for _, items := range crowds {
-		bare := filter(items, func(it *item) bool { return s.isBare(it) && (it.loose() || it.pinned) })
+		bare := filter(items, func(it *item) bool { return s.isBare(it) && (it.loose() || it.pinned || len(it.Phrases) == 0) })
 		if reporters, _ := votes(filter(bare, func(it *item) bool { return !it.Guessed })); reporters < manyBare || !slices.ContainsFunc(bare, (*item).loose) {
 			continue
 		}
