@@ -57,4 +57,10 @@ The state's peak was scored once, just before the last two changes, and was leve
 ## What is left
 
 - `wide/id_turns_into_another_event` still fails with `SEED=13764`: two of 34 heavy IDs go from an outage at a grocery to looting there. The rule against a change of trouble spares a kind that the entry already lists as a main one, which is the likely way through.
+- A model tester then found faults of these rules. Two were mended: bare pleas joined a town's one rescue, and "in downtown Garza" or "Garza resident" lost the town. These were not:
+  - "Send a boat to Garza, my dad is trapped" is unplaced, or at its sender's pin.
+  - An ended fire can live on a later fire's bare reports.
+  - Evacuees' "our house is flooded" makes a row in their dry host town.
+  - "The shelter is on fire" makes a second fire at the cloudlet, if the shelter that others pin is another.
+  - A bridge that only evacuees still tell of loses its ID and its place.
 - The generator does not yet make these stories.

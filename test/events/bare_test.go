@@ -140,3 +140,12 @@ func TestAFireInTheShelterIsNoPartOfTheTownsOtherFire(t *testing.T) {
 	s.say(40, "The shelter is on fire|There is a fire in the shelter|Hay un incendio en el refugio|Fire at the shelter, hurry", unpinned)
 	s.wantAt(s.want(s.after(2), "fire", 44, 30)[0], 100, s.rules().Sites["p0"])
 }
+
+func TestHouseholdsThatGiveNoPlaceAreNotAtTheTownsOneRescue(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.say(18, "We are trapped on the roof", unpinned)
+	s.rank()
+	s.say(14, "People trapped at Tupelo Warehouse", within(20, origin))
+	s.wantAt(s.want(s.after(2), "rescue", 18, 14)[1], 50, origin)
+}

@@ -111,7 +111,15 @@ func (r *reading) isSomebodys(i int) bool {
 func (r *reading) isGivenAsPlace(h hit) bool {
 	c := r.fullName(h)
 	return r.hasFacility(h.from, h.to) || h.from >= r.inBox || r.tokens[h.from].tag || r.inAddress(h) || r.isAfterPlaceWord(c) ||
-		r.before(c.from) == nobody && r.after(c.to-1) == nobody || r.hasGroundsTrouble(c)
+		r.before(c.from) == nobody && r.after(c.to-1) == nobody || r.hasGroundsTrouble(c) || r.isInPlacePhrase(c)
+}
+
+// isInPlacePhrase is true of "in downtown Garza", "Garza resident" and ", Garza LA".
+func (r *reading) isInPlacePhrase(c candidate) bool {
+	const stateLetters = 2
+	before, after := r.before(c.from), r.after(c.to-1)
+	hasState := before == nobody && len(after.raw) == stateLetters && after.shape == caseless && r.tokens[c.from].shape == title
+	return before != nobody && before.own.person == 0 && r.followsIn(c.from-1) || after.own.person != 0 || hasState
 }
 
 func (r *reading) isAfterPlaceWord(c candidate) bool {

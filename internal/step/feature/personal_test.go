@@ -86,6 +86,10 @@ func TestATownStillPlacesAPlea(t *testing.T) {
 		"Eunice is flooded and my dad is on the roof":   true,
 		"Mi tía de Eunice está atrapada en el techo":    false,
 		"Send boats to Eunice, people are on the roofs": false,
+		"My dad is trapped in downtown Eunice":          false,
+		"My dad is trapped in his Eunice home":          false,
+		"My dad is trapped on the roof, Eunice LA":      false,
+		"Eunice resident trapped in an attic":           false,
 		"Eunice families are trapped":                   false,
 		"Tree down on Oak Dr. Eunice has no power":      false,
 	} {

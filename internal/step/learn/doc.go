@@ -34,7 +34,8 @@
 //     joined by a name that is no landmark's or address, such as a chain store's.
 //   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters
 //     of that kind's placed reports there. If there is none, they make an event at the cloudlet, good to 2 km. They do not if they are
-//     under a quarter of that kind's reports there, or fewer than those of other towns' events.
+//     under a quarter of that kind's reports there, or fewer than those of other towns' events. The trapped and the hurt
+//     join no other place's event so.
 //
 // A pin whose error is over twice `scene_m` is coarse.
 //

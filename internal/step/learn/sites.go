@@ -113,6 +113,7 @@ func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 		case g.kind != crowd.kind || at == nil:
 		case len(g.pins) > 0 && *at == crowd.site && 100*len(own) > (100-talkPercent)*len(placed):
 			return g
+		case s.ofPeople(crowd.kind): // Those who are trapped or hurt, and give no place, are each at their own.
 		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM:
 			talk = g
 		}
