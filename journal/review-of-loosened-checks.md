@@ -52,7 +52,7 @@ up to twice a closing's reporters, known only by their corrections, bring nothin
 
 ## Tests that the fixes after d58ba414 changed
 
-Each was read in the diff, beside the code that it tests. Those that only gained cases, or follow a new signature, are left out.
+Each was read in the diff, and the doubtful ones beside the code that they test. Those that only gained cases, or follow a new signature, are left out.
 
 | Test | Verdict |
 |---|---|
@@ -68,7 +68,11 @@ Each was read in the diff, beside the code that it tests. Those that only gained
 | `sms.TestEachMessageThatTwilioGaveUpIsSavedOnce` | As strict for texts. It passes over the calls that unanswered questions now make. Each is saved with its text, so a second saving still shows |
 | `sms.TestTextsThatMayBeRetriesHaveOneTimeUnlessTheGatewayGivesTheirs` | As strict. Its text changed, and none of its checks |
 | `learn.TestAVagueReportCountsOnlyWhereOneEventIsTheTalk` | Follows from the fix. It had required the bug, that many vague reports count for nothing |
-| Four scenarios of `learn` with `bare` reports | **Weaker than the fix needs.** They required that such reports count for nothing, and then allowed either outcome, in any number of rows |
+| Four scenarios of `learn` with `bare` reports | **At first weaker than the fix needs.** They had required that such reports count for nothing, and then allowed either outcome, in any number of rows. Since "Require that bare reports of one kind count for one event" they are strict |
+| `learn.TestTakingCountedReportsIsASplit`, `TestASplitMustShowInTwoReviewsRunning` | Follow from the fix: a split to a namesake 3 km away is a move, and hands down no owner. Still exact equality |
+| `board.assign`, a helper | Follows from the fix: it scrolls through the households, as a commander now must |
+| `board.TestADistrictThatFallsSilentBetweenTwoRankingsIsSilentOnEveryPage`, a new test | A little looser than when it was written: the briefing may give any number of minutes, since that grows with the machine's delay |
+| `store.soon`, a new helper; `scenetest.Readings`; `incident.checkBook` | As strict. The first goes by the log's own clock. The others draw more kinds of case |
 | `calls.checkSeen`, `desk`'s test of a minority, the access point's test, and the simulator's check for contained panics | Stricter |
 
 ## Wrong guesses
