@@ -81,7 +81,7 @@ func (h *hub) linkOptions() link.HubOptions {
 		options.Introduce = h.members.FetchIntroduction
 	}
 	options.Cloudlets, options.Revoked = edge.Admitted(h.ledger.Fleet(), h.ledger.Latest())
-	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now(), h.calls.HasMoreAt)
+	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now(), func(string) bool { return true })
 	return options
 }
 

@@ -22,6 +22,12 @@ func TestARetiredCloudletStillSendsTheCallsAndPossiblePleasThatWaitThere(t *test
 		r.call(household(n, attic+" "+rand.Text()+rand.Text()+rand.Text()))
 	}
 	r.crest("retire", r.layout.Cloudlets[far].ID)
+	r.await("it has left the fleet", func(p published) bool { return p.Complete && len(p.Producers) == 2 })
+	// Each end then forgets how many wait.
+	restart := kill(r, far)
+	killHub(r)()
+	r.settled()
+	restart()
 	r.until("all have come", func() bool { return count() == counts{Calls: pleas, Doubtful: possible} })
 	r.until("its link has ended", func() bool { return !linked(t, r.layout.Cloudlets[far].URL) })
 }

@@ -24,11 +24,11 @@ func Admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 	return keyed, shutOut
 }
 
-// StillShutOut leaves out the retired cloudlets at which calls wait, or from which a restore must fetch them again.
-func StillShutOut(l *ledger.Ledger, ids []string, now time.Time, hasCallsAt func(cloudlet string) bool) []string {
+// StillShutOut leaves out the retired cloudlets at which calls may wait, or from which a restore must fetch them again.
+func StillShutOut(l *ledger.Ledger, ids []string, now time.Time, mayHaveCallsAt func(cloudlet string) bool) []string {
 	return slices.DeleteFunc(ids, func(id string) bool {
 		m, _ := l.Member(id)
-		return l.OwesCalls(m, now) || m.IsLatelyRetired(now) && hasCallsAt(id)
+		return l.OwesCalls(m, now) || m.IsLatelyRetired(now) && mayHaveCallsAt(id)
 	})
 }
 

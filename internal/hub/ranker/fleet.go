@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"crest/internal/hub/edge"
 	"crest/internal/model/rules"
@@ -71,10 +72,17 @@ func (r *Ranker) followFleet() (changed bool) {
 		}
 		r.enrolled[e.ID] = e
 	}
-	for _, id := range edge.StillShutOut(r.ledger, shutOut, r.clock.Now(), r.HasCallsAt) {
+	for _, id := range edge.StillShutOut(r.ledger, shutOut, r.clock.Now(), r.mayHaveCallsAt) {
 		if r.links.Listener.Revoke(id); r.conns[id] != nil {
 			r.hangUp(id)
 		}
 	}
 	return changed
+}
+
+// mayHaveCallsAt is false only of a cloudlet that has been linked for long enough to say that calls wait there, and says none.
+func (r *Ranker) mayHaveCallsAt(id string) bool {
+	const noticesWithin = 15 * time.Second
+	saysBy := r.linkedAt[id].Add(noticesWithin + r.ledger.FirstRules().Settings.Epoch())
+	return r.HasCallsAt(id) || r.conns[id] == nil || r.clock.Now().Before(saysBy)
 }

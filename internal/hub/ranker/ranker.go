@@ -50,6 +50,8 @@ type Ranker struct {
 	clock       *fleetclock.Clock
 	// conns holds each cloudlet's open link.
 	conns map[string]*link.Conn
+	// linkedAt holds when each one's last link began.
+	linkedAt map[string]time.Time
 	// arrived holds the messages that the rounds have yet to be given.
 	arrived map[string]*rounds.Arrivals
 	// fleet is what the rounds were last told.
@@ -79,7 +81,7 @@ type Ranker struct {
 // New returns a ranker that starts from the ledger.
 func New(hubLedger *ledger.Ledger, votes *votestore.Store, photos *gallery.Gallery, links *edge.Links, clock *fleetclock.Clock, failures *Failures) *Ranker {
 	return &Ranker{
-		ledger: hubLedger, votes: votes, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
+		ledger: hubLedger, votes: votes, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{}, linkedAt: map[string]time.Time{},
 		enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1), failures: failures, HasCallsAt: func(string) bool { return false },
 	}
 }
@@ -251,7 +253,7 @@ func (r *Ranker) handle(event edge.Event) {
 		r.coordinator.TakeCopy(id, event.Message, r.clock.Now())
 	case event.Opened:
 		r.coordinator.Disconnected(id)
-		r.conns[id] = event.Conn
+		r.conns[id], r.linkedAt[id] = event.Conn, r.clock.Now()
 		if m, ok := r.ledger.Member(id); ok {
 			r.links.TellRetired(m)
 		}
