@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -81,6 +82,7 @@ func (g *rig) restoreHubs(ctx context.Context, b blow) error {
 	}
 	g.rule(ctx, g.merge())
 	sleep.For(ctx, max(b.length, 2*g.epoch()))
+	g.readWhatWillBeLost(ctx)
 	for _, p := range g.supervisor.Hubs {
 		p.Kill()
 	}
@@ -106,4 +108,15 @@ func (g *rig) restoreHubs(ctx context.Context, b blow) error {
 		}
 	}
 	return err
+}
+
+// readWhatWillBeLost shows the judge the last revisions before a restore, since restored hubs announce again what those announced.
+func (g *rig) readWhatWillBeLost(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, time.Second)
+	defer stop()
+	var reading sync.WaitGroup
+	for _, r := range g.readers {
+		reading.Go(func() { _, _ = r.sweep(ctx, false) }) // A hub may be down.
+	}
+	reading.Wait()
 }
