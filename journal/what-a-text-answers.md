@@ -16,3 +16,5 @@
 **Time.** Kannel's time can be a day off, so it is compared only with the same phone's other texts. Against the question's time goes the moment at which the text reached the cloudlet, which catches a backlog at the bearerbox.
 
 **A wrong guess.** The second unclear text was first to be saved as the yes. That would have put "A tree is down on Pine Road" into a call for another house, and out of the ranking. The call is a report of its own, which restates the first text with a remark.
+
+**Later.** Giving a yes to a commander's words was wrong: [it lost calls](bugs/bug-yes-after-a-commanders-words.md). A yes now always counts.

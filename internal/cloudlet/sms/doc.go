@@ -13,7 +13,7 @@
 // and Spanish, and asks for 1 or 2. Someone who has made a call in the last three hours is not asked.
 //
 // For a day, a text answers the last question or commander's answer that its phone was sent before it was written. A reply to a
-// commander is saved as it is. After the question (yesno.go):
+// commander is saved as it is, unless it is a yes, which may be for either. So is a caller's "we are safe". After the question (yesno.go):
 //
 //   - A yes makes a call of the text that was asked about. One that names another place is a call of its own.
 //   - A no takes that text off the list of possible pleas, if it says nothing else but that all are well.

@@ -15,8 +15,8 @@ import (
 // The sender of a message that is no call, and may be a plea, is asked whether a life is in danger. Their answer is saved as a
 // correction of that message, with the form's tick for a yes.
 //
-// A text answers the last question, or commander's answer, that its phone was sent before it was written. Where that is not
-// known, a yes counts and a no does not. Any other text that follows the question gets it again, or else makes a call.
+// A text answers the last question, or commander's answer, that its phone was sent before it was written. But a yes always counts,
+// since it may be for either, and a no counts only where that is known. Any other text after the question gets it again, or else makes a call.
 
 const (
 	// These remarks show a commander what the reader of the report does not get.
@@ -98,10 +98,6 @@ func (d *Desk) turnOf(m message, told report.Report, writtenBy time.Time) turn {
 		return turn{text: d.asRealCall(told)}
 	}
 	sent, texts := d.pacer.promptsTo(m.from), d.senders.textsOf(told.Reporter)
-	mayBeLate := d.backlog.mayHold(m)
-	if answersACommander := sent.answeredAt.After(sent.askedAt) && sent.answeredAt.Before(writtenBy); answersACommander && (!mayBeLate || !saysYes(told.Text, "")) {
-		return turn{text: told}
-	}
 	open := d.askable(texts, sent.asked)
 	if earlier := slices.DeleteFunc(slices.Clone(open), func(text store.Saved) bool { return isLater(&text.Report, &told) }); len(earlier) > 0 {
 		open = earlier
@@ -125,10 +121,14 @@ func (d *Desk) turnOf(m message, told report.Report, writtenBy time.Time) turn {
 		return turn{text: restating(told, asked)}
 	}
 	precedesTheQuestion := isLater(asked, &told) || sent.askedAt.After(writtenBy) && wasAsked
-	if asked.NoDanger || precedesTheQuestion {
+	answersACommander := sent.answeredAt.After(sent.askedAt) && sent.answeredAt.Before(writtenBy)
+	if asked.NoDanger || precedesTheQuestion || answersACommander {
 		return turn{text: told}
 	}
-	isSure, isNo := wasAsked && !mayBeLate && !sent.triedAt.After(sent.askedAt), saysNo(told.Text)
+	isSure, isNo := wasAsked && !d.backlog.mayHold(m) && !sent.triedAt.After(sent.askedAt), saysNo(told.Text)
+	if mayEndACall := isNo && onlySaysWell(told.Text) && slices.ContainsFunc(texts, d.isCall); mayEndACall {
+		return turn{text: told}
+	}
 	hadNothingElseToAnswer := func() bool {
 		return len(open) == 1 && !d.hasAnAnswer(texts) && (wasAsked || !slices.ContainsFunc(texts, d.isCall))
 	}

@@ -107,8 +107,14 @@ func TestATextAnswersTheLastThingThatItsPhoneWasSent(t *testing.T) {
 				key++
 				p.answers = append(p.answers, call.Reply{To: []report.OriginID{p.first}, Text: "Can you get out?", Key: key})
 				p.newTexter().textAll(t.Context(), p.answers, time.Now())
-				if _, isCall, isDenied := say("Yes", "No"); isCall || isDenied {
-					t.Fatal("a reply to a commander answers the question")
+				if rapid.Bool().Draw(t, "says yes") {
+					if _, isCall, _ := say(yeses...); !isCall {
+						t.Fatal("after a commander's words, a yes makes no call")
+					}
+					return
+				}
+				if _, isCall, isDenied := say("No"); isCall || isDenied {
+					t.Fatal("a no to a commander answers the question")
 				}
 				p.restart()
 				if _, _, isDenied := say("No"); isDenied {
@@ -176,6 +182,18 @@ func TestANoDeniesNothingThatWasAskedAfterItWasWritten(t *testing.T) {
 		_, err := p.take(t.Context(), message{"late", p.number, "No", sent}, came)
 		if no, _ := p.log.Get(p.log.Head()); err != nil || no.Report.ID != "late" || no.Report.NoDanger {
 			t.Errorf("%s: it is saved as %+v: %v", name, no.Report, err)
+		}
+	}
+}
+
+func TestACallersAllClearIsNotUsedUpAsANo(t *testing.T) {
+	next := newPhones(t)
+	for text, isANo := range map[string]bool{"We are safe now": false, "estamos bien": false, "No one is hurt": false, "No": true, "No, I'm safe": true} {
+		p := next()
+		_, _, _ = p.say(t.Context(), featuretest.Doubtful()[0])
+		_, _, _ = p.say(t.Context(), "We are trapped at 36 Oak Street")
+		if _, saved, err := p.say(t.Context(), text); len(saved) != 1 || saved[0].NoDanger != isANo || !isANo && saved[0].Text != text {
+			t.Errorf("%q is saved as %+v: %v", text, saved, err)
 		}
 	}
 }

@@ -61,3 +61,10 @@ func saysNo(text string) bool {
 	hasASign := strings.ContainsFunc(text, unicode.IsSymbol) // An emoji may turn the words round, and has no plain form.
 	return !hasASign && clearNo.MatchString(strings.ReplaceAll(plainOf(text), "'", ""))
 }
+
+var beginsWithWell = regexp.MustCompile(`^[\s!]*(` + wellInEnglish + `|` + wellInOthers + `)`)
+
+// onlySaysWell reports whether a clear no lacks the word itself, and so need not answer any question.
+func onlySaysWell(text string) bool {
+	return beginsWithWell.MatchString(strings.ReplaceAll(plainOf(text), "'", ""))
+}
