@@ -53,7 +53,7 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 			r.stated.Danger = r.stated.Danger || signsByTopic[topic]&^plight.Frail != 0
 		}
 	}
-	if f.Danger && (r.dying || r.saysSomebodyIsDying(inText)) {
+	if f.Danger && (r.dying || r.saysSomebodyIsDying(inText) || r.saysCannotBreathe(inText)) {
 		p.Signs, r.stated.Danger = p.Signs|plight.Dying, true
 	}
 	if wet {
@@ -73,6 +73,17 @@ func (r *reading) saysSomebodyIsDying(inText int) bool {
 			subject--
 		}
 		if r.person(subject) != 0 && !r.anyCue(r.clauseStart(i), i, cueNot|cueNone) {
+			return true
+		}
+	}
+	return false
+}
+
+// saysCannotBreathe finds those very words, which the model can overlook in a text that has little else.
+func (r *reading) saysCannotBreathe(inText int) bool {
+	for i := 1; i < inText; i++ {
+		verb, modal := r.tokens[i].own.text, r.before(i).own.text
+		if verb == "breathe" && (modal == "cant" || modal == "cannot") || verb == "respirar" && strings.HasPrefix(modal, "pued") && r.before(i-1).own.text == "no" {
 			return true
 		}
 	}
