@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"crest/internal/step/feature"
 	"crest/internal/step/feature/featuretest"
 )
 
@@ -56,7 +57,7 @@ func TestNothingTypedThatMayBeAnAddressIsPutAtTheStationOrAskedForAgain(t *testi
 	p := c.phone("192.0.2.1")
 	for _, typed := range [][2]string{{"We are trapped", "Delmas 33 #12"}, {"We are trapped", "số 12 Hùng Vương"}, {"We are trapped", "911 Elm Street"}, {"My father is trapped at 12 Elm Street", ""}} {
 		receipt := p.send(p.open("/"), "text", typed[0], "here", "on", "where", typed[1])
-		if expectPage(t, receipt, http.StatusCreated, "The address is used"); c.newest(t).Report.Here || receipt.says("where is it?") {
+		if expectPage(t, receipt, http.StatusCreated, "The address is used"); c.read(t).Source == feature.Pin || receipt.says("where is it?") {
 			t.Errorf("%q is saved as %+v, or asked for again", typed, c.newest(t).Report)
 		}
 	}
@@ -66,7 +67,18 @@ func TestAPlaceInWordsThatIsElsewhereCountsForMoreThanTheTickForHere(t *testing.
 	c := start(t)
 	p := c.phone("192.0.2.1")
 	expectPage(t, p.send(p.open("/"), "text", "We are trapped", "here", "on", "where", "the blue house behind Thibault bakery"), http.StatusCreated)
-	if c.newest(t).Report.Here {
+	if c.read(t).Source == feature.Pin {
 		t.Error("the call is put at the station")
+	}
+}
+
+func TestTheFormKeepsTheTickForHereWhateverIsTyped(t *testing.T) {
+	c := start(t)
+	p := c.phone("192.0.2.1")
+	for _, box := range []string{"Cafeteria", "Cot 14, Row B", "Red Cross table"} {
+		receipt := p.send(p.open("/"), "text", "A child is unconscious", "here", "on", "where", box)
+		if !c.newest(t).Report.Here || c.read(t).Source == feature.Nowhere || receipt.says("where is it?") {
+			t.Errorf("%q is saved as %+v, or asked for again", box, c.newest(t).Report)
+		}
 	}
 }

@@ -107,9 +107,7 @@ func (h *handler) again(f *filled, err error) (int, page.Form) {
 
 // submit answers with a receipt, or with the form again and its text kept.
 func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, page.Page) {
-	// A crew that was sent to the station would miss the house.
 	if f.Here && h.placingOf(new(f.words())).Elsewhere {
-		f.Here = false
 		f.note(page.AddressNotHere)
 	}
 	words, asPosted := f.words(), f

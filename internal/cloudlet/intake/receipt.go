@@ -71,7 +71,7 @@ func (h *handler) isPlaced(r *report.Report) bool {
 	reader := h.currentReader()
 	read, placing := reader.Extract(r, reader.where.Site), h.placingOf(r)
 	findable := placing.Address || slices.ContainsFunc(read.Phrases, func(p *feature.Phrase) bool { return p.Listed })
-	return placing.Placed && (r.Here && !placing.Elsewhere || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
+	return placing.Placed && (r.Here || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
 }
 
 func (h *handler) placingOf(r *report.Report) feature.Placing {

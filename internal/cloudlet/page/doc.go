@@ -5,7 +5,8 @@
 // # The form
 //
 // The page is at most 30 KB. It offers the 150 nearest listed places. An address in the story or the place box, or a name in
-// the box that need not be the station's, counts for more than the tick "Here, at this station". A possible plea gets a code, as a call does.
+// the box that need not be the station's, counts for more than the tick "Here, at this station". The tick is saved all the same, and
+// tells where the sender is. A possible plea gets a code, as a call does.
 //
 // Typed text outlasts going back, a change of language and any failure. Sending twice makes one report, and reloading a receipt
 // undoes no later words and removes no later photo. If a connection breaks, the fields that arrived whole are saved, and sending

@@ -47,7 +47,7 @@ const (
 const (
 	ReadAsAside      Message = "This reads as a question, an offer or a greeting, so it adds to no event. If something is wrong, correct the report and say what is happening."
 	ReadAsDispute    Message = "This reads as saying that something is over, or is not true. If it is still happening, correct the report and say so."
-	AddressNotHere   Message = "You gave an address, and also ticked “Here, at this station”. The address is used. If the event is at this station, correct the report and remove the address."
+	AddressNotHere   Message = "You ticked “Here, at this station”, and also typed what may be an address. The address is used if it is one. Emergency staff also see that you wrote from this station."
 	DoubtfulPosition Message = "The position that came with it is very far from here, or has latitude and longitude the wrong way round. Please check the place."
 )
 

@@ -22,7 +22,7 @@ var (
 // saysHere says whether the report puts its event where the sender stands: surely by
 // "right here" or "at this shelter", and perhaps by a plain "here" and nothing that may be a name.
 func (r *reading) saysHere(f *Features) (says certainty) {
-	if r.namesPlace(f) || r.typesAddress(f) {
+	if r.namesPlace(f) {
 		return unlikely
 	}
 	for i := range r.tokens {

@@ -98,7 +98,7 @@ func (e *Extractor) Placing(rep *report.Report, where Where) (p Placing) {
 	}
 	e.readOrRaise(rep, where, func(r *reading, f Features) {
 		p = Placing{Address: r.typesAddress(&f), Elsewhere: where.Site != nil && r.typesAnotherPlace(&f, *where.Site), Doubt: r.doubt}
-		p.Placed = f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || p.Address || rep.Here && !p.Elsewhere
+		p.Placed = f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || p.Address || rep.Here
 	})
 	return p
 }
@@ -157,21 +157,22 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	case typed.usable():
 		f.mean(typed)
 	case sendersSite != nil:
-		r.placeAtSite(f, *sendersSite, pin)
+		r.placeAtSite(f, *sendersSite, pin, rep.Here)
 	}
 	r.keepDistantPin(f, pin)
 }
 
 // placeAtSite places a report that has only the sender's own whereabouts. A phone may reach
 // the cloudlet from some way off, so a plain "here" is the site only if a pin agrees.
-func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot) {
+// A "here" that has yielded to what may be another place, as tickYielded says of the form's, still tells where the sender is.
+func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot, tickYielded bool) {
 	pinned := pin.usable() && r.atSite(pin, &site)
 	switch here := r.saysHere(f); {
-	case here == surely, here == perhaps && pinned && pin.precisionM <= unknownExtentM:
+	case (here == surely || here == perhaps && pinned && pin.precisionM <= unknownExtentM) && !r.typesAddress(f):
 		f.mean(spot{at: site, precisionM: defaultAccuracyM})
 	case pinned:
 		f.place(Site, spot{at: site, precisionM: pin.precisionM})
-	case here != unlikely:
+	case here != unlikely, tickYielded:
 		f.place(Site, spot{at: site, precisionM: compactM})
 	}
 }

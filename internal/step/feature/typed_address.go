@@ -7,7 +7,8 @@ import (
 )
 
 // People tick "here" because they are here, and then type where the trouble is. A crew that is sent to the station misses the house.
-// So the tick holds only if nothing typed may be an address, in whatever country's form.
+// So the tick holds only if nothing typed may be an address, in whatever country's form. No reader can tell "Cot 14" from
+// "Delmas 33", so a tick that yields is not lost: failing a better position, the report has the station's, marked as only its sender's.
 
 // stationSorts are the sorts of building that a cloudlet stands in, so their names may be its own.
 var stationSorts = slices.Concat(siteWords, []string{"school", "church", "hall", "library", "stadium", "arena"})
@@ -57,3 +58,6 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 	names := slices.DeleteFunc(slices.Clone(box), func(t token) bool { return !t.mayName() })
 	return !mayBeTheStation && (len(names) > 1 || len(names) == 1 && names[0].shape != lower) // One small word is a room that the lexicon lacks.
 }
+
+// IsRelative reports whether a word in lower case is one such as "mother".
+func IsRelative(word string) bool { return slices.Contains(relatives, word) }

@@ -34,6 +34,20 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 	}
 }
 
+func TestWhateverIsTypedAReportFromHereKeepsItsStation(t *testing.T) {
+	reader, site := ExtractorOf(rules.Default().Vocabulary()), geo.FromDegrees(29.9, -90.1)
+	for _, text := range []string{"A child is unconscious", "Baby Mia 3 months is not breathing", "Man overdosed, gave 2 Narcan", "Rosa Delgado 82 collapsed", "Ana of 12 Elm Street has collapsed"} {
+		for _, box := range []string{"", "Cafeteria", "Cot 14, Row B", "classroom 204", "Red Cross table", "basketball court", "Delmas 33 #12"} {
+			if read := reader.Extract(&report.Report{Text: text, Place: box, Here: true}, &site); read.Source == Nowhere || read.Place != site {
+				t.Errorf("%q in %q is at %v, by %v", text, box, read.Place, read.Source)
+			}
+		}
+	}
+	if read := reader.Extract(&report.Report{Text: "A man has overdosed right here, we gave 2 Narcan"}, &site); read.Source == Nowhere {
+		t.Error("a dose takes the position from a report that says right here")
+	}
+}
+
 func TestANoThatAnswersAQuestionNegatesNothing(t *testing.T) {
 	reader := ExtractorOf(rules.Default().Vocabulary())
 	for text, isCall := range map[string]bool{

@@ -124,7 +124,7 @@ phrases:
   "What has become of your call": "Estado de su llamada de auxilio"
   "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Anote este código. Con él podrá consultar más tarde, desde cualquier dispositivo en esta red Wi-Fi. Quien lo tenga podrá leer la respuesta."
   "Emergency staff read your report, with its photos, place and contact. It is kept until they delete the records of this emergency.": "El personal de emergencias lee su reporte, con sus fotos, su lugar y su contacto. Se guarda hasta que borren los registros de esta emergencia."
-  "You gave an address, and also ticked “Here, at this station”. The address is used. If the event is at this station, correct the report and remove the address.": "Dio una dirección y también marcó «Aquí, en esta estación». Se usa la dirección. Si el suceso es en esta estación, corrija el reporte y quite la dirección."
+  "You ticked “Here, at this station”, and also typed what may be an address. The address is used if it is one. Emergency staff also see that you wrote from this station.": "Marcó «Aquí, en esta estación» y también escribió algo que puede ser una dirección. Si lo es, se usa la dirección. El personal de emergencias también ve que escribió desde esta estación."
   "Receipt": "Recibo"
   "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Este reporte no se entendió como una llamada de auxilio, así que no espere respuesta. Si hay una vida en peligro, envíe otro reporte y marque esa casilla."
   "Code of another receipt (optional)": "Código de otro recibo (opcional)"

@@ -124,7 +124,7 @@ phrases:
   "What has become of your call": "Où en est votre appel à l'aide"
   "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Notez ce code. Il permet de vérifier plus tard, depuis n'importe quel appareil sur ce réseau Wi-Fi. Quiconque le connaît peut lire la réponse."
   "Emergency staff read your report, with its photos, place and contact. It is kept until they delete the records of this emergency.": "Le personnel d’urgence lit votre signalement, avec ses photos, son lieu et votre contact. Il est conservé jusqu’à la suppression des dossiers de cette urgence."
-  "You gave an address, and also ticked “Here, at this station”. The address is used. If the event is at this station, correct the report and remove the address.": "Vous avez donné une adresse et aussi coché « Ici, à ce poste ». C’est l’adresse qui est retenue. Si l’événement a lieu ici, corrigez le signalement et retirez l’adresse."
+  "You ticked “Here, at this station”, and also typed what may be an address. The address is used if it is one. Emergency staff also see that you wrote from this station.": "Vous avez coché « Ici, à ce poste » et aussi écrit ce qui peut être une adresse. Si c’en est une, elle est retenue. Les secours voient aussi que vous avez écrit depuis ce poste."
   "Receipt": "Reçu"
   "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Ce signalement n'a pas été compris comme un appel à l'aide : n'attendez pas de réponse. Si une vie est en danger, envoyez un nouveau signalement et cochez cette case."
   "Code of another receipt (optional)": "Code d'un autre reçu (facultatif)"

@@ -124,7 +124,7 @@ phrases:
   "What has become of your call": "Ki kote apèl ou a rive"
   "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Ekri kòd sa a. Avèk li, ou ka tcheke pita, sou nenpòt aparèy ki sou Wi-Fi sa a. Nenpòt moun ki genyen l ka li repons lan."
   "Emergency staff read your report, with its photos, place and contact. It is kept until they delete the records of this emergency.": "Anplwaye ijans yo li rapò ou a, ak foto, kote ak kontak ki ladan l. Yo kenbe l jiskaske yo efase dosye ijans sa a."
-  "You gave an address, and also ticked “Here, at this station”. The address is used. If the event is at this station, correct the report and remove the address.": "Ou bay yon adrès, epi ou make “Isit la, nan estasyon sa a” tou. Se adrès la nou itilize. Si evènman an nan estasyon sa a, korije rapò a epi retire adrès la."
+  "You ticked “Here, at this station”, and also typed what may be an address. The address is used if it is one. Emergency staff also see that you wrote from this station.": "Ou make “Isit la, nan estasyon sa a”, epi ou ekri yon bagay ki ka yon adrès. Si se yon adrès, se li nou itilize. Ekip ijans yo wè tou ou te ekri nan estasyon sa a."
   "Receipt": "Resi"
   "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Nou pa t konprann rapò sa a kòm yon apèl pou sekou, kidonk pa tann repons. Si lavi yon moun an danje, voye yon lòt rapò, epi tcheke ti bwat sa a."
   "Code of another receipt (optional)": "Kòd yon lòt resi (si ou vle)"

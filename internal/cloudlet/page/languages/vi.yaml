@@ -124,7 +124,7 @@ phrases:
   "What has become of your call": "Tình trạng lời kêu cứu của bạn"
   "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Hãy ghi lại mã này. Bạn có thể dùng mã để kiểm tra sau, từ bất kỳ thiết bị nào trên Wi-Fi này. Ai có mã đều đọc được câu trả lời."
   "Emergency staff read your report, with its photos, place and contact. It is kept until they delete the records of this emergency.": "Nhân viên cứu hộ sẽ đọc báo cáo của bạn, gồm cả ảnh, địa điểm và thông tin liên lạc. Báo cáo được lưu cho đến khi họ xóa hồ sơ của đợt khẩn cấp này."
-  "You gave an address, and also ticked “Here, at this station”. The address is used. If the event is at this station, correct the report and remove the address.": "Bạn đã ghi địa chỉ và cũng đánh dấu “Ngay đây, tại trạm này”. Địa chỉ sẽ được dùng. Nếu sự việc xảy ra tại trạm này, hãy sửa báo cáo và xóa địa chỉ."
+  "You ticked “Here, at this station”, and also typed what may be an address. The address is used if it is one. Emergency staff also see that you wrote from this station.": "Bạn đã đánh dấu “Ngay đây, tại trạm này” và cũng ghi nội dung có thể là địa chỉ. Nếu đúng là địa chỉ, địa chỉ đó sẽ được dùng. Nhân viên cứu hộ cũng thấy bạn gửi từ trạm này."
   "Receipt": "Biên nhận"
   "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Báo cáo này không được hiểu là lời kêu cứu, nên sẽ không có trả lời. Nếu có người nguy hiểm đến tính mạng, hãy gửi báo cáo mới và đánh dấu vào ô đó."
   "Code of another receipt (optional)": "Mã của biên nhận khác (không bắt buộc)"
