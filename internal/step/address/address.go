@@ -151,7 +151,7 @@ func (t *text) isSpaced(i int) bool { return strings.Trim(t.gapBefore(i), " \u00
 func (t *text) reachBack(from int) int {
 	for limit := max(from-mostAdded, 0); from > limit; from-- {
 		before := t.words[from-1]
-		isPart := t.isGlued(from) && (before.isNumber() || before.isLetter()) || t.isSpaced(from) && before.isNumber()
+		isPart := t.isGlued(from) && (before.isNumber() || before.isLetter()) || t.isSpaced(from) && before.isNumber() && !t.endsAStatement(from-1)
 		if !isPart || t.isFlat(from-1) || t.isInPhone(from-1) {
 			break
 		}
@@ -172,7 +172,7 @@ func (t *text) goesOn(i int) bool {
 	switch {
 	case t.isGlued(i) && (w.isNumber() || t.words[i-1].isNumber()):
 		return true
-	case t.isFlat(i), t.isCount(i), t.isInPhone(i), t.isPostcode(i), t.isListedTown(i):
+	case t.isFlat(i), t.isFloor(i), t.isCount(i), t.isInPhone(i), t.isPostcode(i), t.isListedTown(i):
 		return false
 	case t.endsClause(i - 1): // "12 Elm Street, B"
 		return strings.TrimSpace(t.gapBefore(i)) == "," && (w.isNumber() || w.isLetter()) && (t.endsClause(i) || t.isGlued(i+1))
@@ -220,6 +220,24 @@ func (t *text) isFlat(i int) bool {
 		return written == t.call.Unit
 	}
 	return t.call.Unit != "" && (isUnit(i) || !t.words[i].isNumber() && isUnit(i+1) && !strings.Contains(t.gapBefore(i+1), "#") || feature.IsUnitWord(t.words[i].lower))
+}
+
+// isFloor reports whether an ordinal and the word for a floor begin at the ith word.
+func (t *text) isFloor(i int) bool {
+	return t.words[i].isNumber() && t.isGlued(i+1) && i+2 < len(t.words) && slices.Contains(floorWords, t.words[i+2].lower)
+}
+
+// endsAStatement reports whether the ith word, a number, is a clock's minutes, or is said of people, as in "family of 4" and "kids: 2".
+// One that a fraction follows is a house's.
+func (t *text) endsAStatement(i int) bool {
+	if i == 0 || t.isGlued(i) || t.isGlued(i+2) && t.words[i+2].isNumber() || !unicode.IsDigit([]rune(t.words[i+1].lower)[0]) {
+		return false
+	}
+	before, gap := t.words[i-1], t.gapBefore(i)
+	if strings.TrimSpace(gap) == ":" {
+		return before.isNumber() && gap == ":" || isCounted(before.lower)
+	}
+	return i > 1 && t.isSpaced(i) && slices.Contains(statingWords, before.lower) && isPerson(t.words[i-2].lower)
 }
 
 func (t *text) isCount(i int) bool {

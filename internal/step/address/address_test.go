@@ -26,6 +26,23 @@ func TestAnyTextGivesAPlaceThatWasTyped(t *testing.T) {
 	})
 }
 
+func TestANumberThatTellsOfSomethingElseIsNoPartOfTheHouse(t *testing.T) {
+	const house = "107 Oak Street"
+	for text, want := range map[string]string{
+		"Trapped family of 4 107 Oak Street": house, "my mother is 82 107 Oak Street": house, "since 10:30 107 Oak Street": house,
+		"People: 5 107 Oak Street": house, "107 Oak Street 2nd floor": house,
+		"family at 4 107 Oak Street": "4 107 Oak Street", "Address: 4 107 Oak Street": "4 107 Oak Street", "4 107 Oak Street": "4 107 Oak Street",
+		"my family is in 4 107 Oak Street": "4 107 Oak Street", "a family 4 107 Oak Street": "4 107 Oak Street",
+		"family of 4-107 Oak Street": "4-107 Oak Street", "107 Oak Street 2nd house": "107 Oak Street 2nd",
+	} {
+		c := &call.Call{Text: text}
+		c.Place, c.House = house, "#107 building oak street"
+		if got := Of(c); !strings.HasPrefix(got.Text, want) || (got.Rest == "") != (want == house) {
+			t.Errorf("%q is at %+v", text, got)
+		}
+	}
+}
+
 func BenchmarkOf(b *testing.B) {
 	for name, times := range map[string]int{"usual": 1, "longest": 20} {
 		c := &call.Call{Text: strings.Repeat("We are trapped in the attic, and the water is still rising. ", times) + "19 1/2 Willow Lane"}

@@ -103,3 +103,11 @@ func has(set map[string]bool, lower string) bool {
 func isEveryday(lower string) bool { return has(builtin().everyday, lower) }
 
 func isCounted(lower string) bool { return has(builtin().counted, lower) }
+
+func isPerson(lower string) bool { return isCounted(lower) || feature.IsRelative(lower) }
+
+var (
+	floorWords = strings.Fields("floor fl flr story storey piso étage")
+	// statingWords join people to their number or age.
+	statingWords = strings.Fields("of is are aged age de tiene")
+)
