@@ -314,6 +314,9 @@ func (s *sender) skips(in *inquiry) bool {
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	}
+	if s.waitsForLaterLines(in, in.questions[i]) {
+		return true
+	}
 	if in.hasNewNotes() && s.noteUndoesAllClear(in) {
 		s.progress.caution(in.At, "the call has gained a note, which would undo its sender's later all-clear: "+
 			"move the note to the call's row on the board, or add a new row if they are in danger again")

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,4 +55,30 @@ func (in *inquiry) addNotes() {
 	in.to = in.noted.to
 	in.askAt(in.to)
 	in.asked(in.to).answer.Producer = in.noted.answer.Producer
+}
+
+// waitsForLaterLines holds back a row whose note the saved call once had. A log may have a line for each update of a call, and only
+// the last says how things stand. So each line with notes settles the one that was held before it.
+func (s *sender) waitsForLaterLines(in *inquiry, found *question) bool {
+	if in.noted == nil || s.hasAllRows {
+		return false
+	}
+	saved := claim{found.to, in.Reporter, withSuffix(in.ID, in.gist())}
+	if s.returning[saved] != nil {
+		delete(s.returning, saved)
+		s.progress.add(Counts{Repeated: 1})
+	}
+	if in.noted.answer.NotedOver == 0 {
+		return false
+	}
+	s.returning[saved], s.used[found.to] = in, true
+	in.settle(fate{true, found.to, found.ID, found.answer.Seq})
+	return true
+}
+
+// returningNotes returns the rows that are still held back, in the order of their calls.
+func (s *sender) returningNotes() []*inquiry {
+	return slices.SortedFunc(maps.Values(s.returning), func(a, b *inquiry) int {
+		return cmp.Or(cmp.Compare(a.noted.to, b.noted.to), cmp.Compare(a.noted.answer.Seq, b.noted.answer.Seq))
+	})
 }

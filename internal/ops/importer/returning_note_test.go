@@ -29,3 +29,20 @@ func TestANoteOfDangerThatReturnsReachesItsCall(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATicketsLastLineBringsANoteBack(t *testing.T) {
+	for _, notes := range [][]string{
+		{"father is not breathing", "father is breathing again", "father is not breathing"},
+		{"mother has chest pain", "mother is unconscious"},
+	} {
+		s, file := newStation(t, "p0"), "ID,Time,Phone,Address,Message,Condition\n"
+		for i, note := range notes {
+			file += "T1,2027-01-10 08:01,504-555-0111,12 Elm St,We are trapped," + note + "\n"
+			expect(t, file, Options{}, Counts{Saved: 1, Repeated: i}, s)
+			log := expect(t, file, Options{}, Counts{Repeated: i + 1}, s)
+			if all := s.reports(t); len(all) != i+1 || !strings.Contains(all[i].Remarks, note) || strings.Contains(log, "had this note before") {
+				t.Fatalf("after %q, the cloudlet has %+v:\n%s", note, all, log)
+			}
+		}
+	}
+}

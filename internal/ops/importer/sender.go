@@ -50,6 +50,9 @@ type sender struct {
 	strays   strays
 	// lastAt holds the cloudlet of each reporter's latest row so far.
 	lastAt map[string]int
+	// returning holds each saved call's latest line so far, if that has a note which was replaced. hasAllRows means that no later line can come.
+	returning  map[claim]*inquiry
+	hasAllRows bool
 }
 
 func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
@@ -58,7 +61,7 @@ func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: lan.Discreet(transport)}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
 		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
-		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)),
+		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)), returning: map[claim]*inquiry{},
 	}
 	s.sending.SetLimit(1)
 	s.strays, err = loadStrays(o.Strays)
@@ -85,18 +88,22 @@ func (s *sender) flush(ctx context.Context) {
 	round := s.waiting
 	s.waiting, s.waitingBytes = nil, 0
 	s.sending.Go(func() error {
-		fresh, strays := s.plan(s.lookUp(ctx, round))
-		if err := s.strays.note(strays); err != nil {
-			for one := range strays {
-				to := s.router.byID[one.cloudlet]
-				if !s.lost[to] {
-					s.giveUp(ctx, to, fresh[to][0], err)
-				}
-			}
-		}
-		atEach(fresh, func(to int, items []*item) { s.send(ctx, to, items) })
+		s.deliver(ctx, s.lookUp(ctx, round))
 		return nil
 	})
+}
+
+func (s *sender) deliver(ctx context.Context, inquiries []*inquiry) {
+	fresh, strays := s.plan(inquiries)
+	if err := s.strays.note(strays); err != nil {
+		for one := range strays {
+			to := s.router.byID[one.cloudlet]
+			if !s.lost[to] {
+				s.giveUp(ctx, to, fresh[to][0], err)
+			}
+		}
+	}
+	atEach(fresh, func(to int, items []*item) { s.send(ctx, to, items) })
 }
 
 // atEach does the work of many cloudlets at once.
@@ -115,6 +122,8 @@ func atEach[T any](byCloudlet [][]T, work func(to int, all []T)) {
 func (s *sender) wait(ctx context.Context) {
 	s.flush(ctx)
 	_ = s.sending.Wait() // Failures are counted by row.
+	s.hasAllRows = true
+	s.deliver(ctx, s.returningNotes())
 }
 
 // send counts what becomes of the items.
