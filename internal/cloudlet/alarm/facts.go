@@ -3,6 +3,7 @@ package alarm
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"crest/internal/cloudlet/sms"
 	"crest/internal/model/call"
@@ -52,6 +53,7 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 
 // dropGuessedName is for a text in an unknown language, whose first words the reader takes for a name. That must not part
 // the text from its address, title a scene or join two households. It stays a place if it names a sort of one, or is from the form's box.
+// Otherwise a name with a number, which may be a house's, takes its place.
 func (r reader) dropGuessedName(c *call.Call, got *reading) {
 	isSort := func(word string) bool {
 		return slices.ContainsFunc(r.Rules.Lexicon.Facilities, func(sort rules.Synonyms) bool { return sort.Name == word })
@@ -62,8 +64,20 @@ func (r reader) dropGuessedName(c *call.Call, got *reading) {
 	isInBox := strings.Contains(strings.ToLower(got.Report.Place), strings.ToLower(c.Place))
 	c.Name = ""
 	if !isInBox && !slices.ContainsFunc(got.Phrases, isSurePlace) {
-		c.Place = ""
+		c.Place = r.numberedName(got)
 	}
+}
+
+// numberedName returns the first of a report's names that has a number, or that one follows as in an address, or else "".
+func (r reader) numberedName(got *reading) string {
+	hasAnAddress := r.Extractor.Placing(&got.Report, feature.Where{}).Address
+	for _, p := range got.Phrases {
+		_, after, _ := strings.Cut(got.Report.Text, p.Text+" ")
+		if strings.ContainsFunc(p.Text, unicode.IsDigit) || hasAnAddress && strings.IndexFunc(after, unicode.IsDigit) == 0 {
+			return p.Text
+		}
+	}
+	return ""
 }
 
 // addLaterFacts adds those that matter only after a call. of are the report's subjects, if it has a place or may be a plea.
