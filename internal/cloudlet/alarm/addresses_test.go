@@ -115,3 +115,10 @@ func TestOneDevicesCallsForLikeAddressesHaveTwoRows(t *testing.T) {
 	rows := newBoard(newBench(t)).saveEach(texts("We are trapped at 413 Crane Road"), texts("My father is trapped at 413 Crane Road Spur"))
 	failIf(t, len(rows) != 2 || rows[1].Name != "413 Crane Road Spur", rows)
 }
+
+func TestACallerWhoAddsWhereInTheHouseKeepsHerRow(t *testing.T) {
+	for _, where := range []string{"upstairs", "downstairs", "attic", "kitchen"} {
+		rows := newBoard(newBench(t)).saveEach(texts("We are trapped at 12 Oak Street"), texts("Still trapped at 12 Oak Street "+where))
+		failIf(t, len(rows) != 1, rows)
+	}
+}

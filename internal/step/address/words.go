@@ -85,7 +85,7 @@ var builtin = sync.OnceValue(func() vocabulary {
 		}
 		return set
 	}
-	everyday := slices.Concat(l.Stop, l.Near, l.Links, l.Fillers, l.Negations, l.Damage, l.Lack, l.Counted)
+	everyday := slices.Concat(l.Stop, l.Near, l.Links, l.Fillers, l.Negations, l.Damage, l.Lack, l.Counted, partsOfAHouse)
 	for _, kind := range l.Kinds {
 		everyday = append(everyday, slices.DeleteFunc(slices.Concat(kind.Words, kind.Background, kind.Supplies), func(phrase string) bool { return strings.Contains(phrase, " ") })...)
 	}
@@ -107,6 +107,9 @@ func isCounted(lower string) bool { return has(builtin().counted, lower) }
 func isPerson(lower string) bool { return isCounted(lower) || feature.IsRelative(lower) }
 
 var (
+	// partsOfAHouse say where in it somebody is, as a flat does.
+	partsOfAHouse = strings.Fields("upstairs downstairs inside indoors attic roof rooftop basement cellar kitchen bedroom bathroom porch balcony " +
+		"arriba abajo adentro ático techo azotea sótano cocina baño")
 	floorWords = strings.Fields("floor fl flr story storey piso étage")
 	// statingWords join people to their number or age.
 	statingWords = strings.Fields("of is are aged age de tiene")
