@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/cloudlet/lan"
+	"crest/internal/model/report"
 )
 
 const (
@@ -42,6 +43,8 @@ type sender struct {
 	lost []bool
 	// heldBack marks the reporters with a row that could not be sent. Their later rows wait, to keep their order.
 	heldBack map[string]bool
+	// waitForRoom marks, for each cloudlet, the reporters with a row for which it had no room. Their later rows wait too, but for calls.
+	waitForRoom []map[string]bool
 	// used marks the cloudlets that have rows of the file.
 	used []bool
 	// searches are the bodies that ask a cloudlet for its traces.
@@ -62,6 +65,7 @@ func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 		router: newRouter(o.To), client: &http.Client{Transport: lan.Discreet(transport)}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
 		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
 		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)), returning: map[claim]*inquiry{},
+		waitForRoom: make([]map[string]bool, len(o.To)),
 	}
 	s.sending.SetLimit(1)
 	s.strays, err = loadStrays(o.Strays)
@@ -129,6 +133,7 @@ func (s *sender) wait(ctx context.Context) {
 // send counts what becomes of the items.
 func (s *sender) send(ctx context.Context, to int, items []*item) {
 	cloudlet := s.router.cloudlets[to]
+	items = s.withoutWaiting(to, items)
 	for len(items) > 0 && !s.lost[to] {
 		r, err := s.nextRequest(cloudlet, items)
 		if err != nil {
@@ -137,7 +142,10 @@ func (s *sender) send(ctx context.Context, to int, items []*item) {
 			continue
 		}
 		outcomes, err := s.post(ctx, cloudlet, r)
-		if !r.isBatch() && err == nil && outcomes[0].lacksRoom() && cannotWait(items) {
+		lacksRoom := !r.isBatch() && err == nil && outcomes[0].lacksRoom()
+		if lacksRoom && !items[0].cannotWait() {
+			items = append(items[:1], s.holdBackAfter(to, items[0], items[1:])...)
+		} else if lacksRoom {
 			if outcomes, err = s.post(ctx, cloudlet, withoutPhotos(cloudlet, items[0])); err == nil && outcomes[0].Status < http.StatusBadRequest {
 				outcomes[0].Status, outcomes[0].Error = http.StatusRequestEntityTooLarge, "the row is saved without its photos, for which the cloudlet's disk has no room"
 			}
@@ -155,10 +163,29 @@ func (s *sender) send(ctx context.Context, to int, items []*item) {
 	s.progress.add(Counts{Unsent: len(items)})
 }
 
-// cannotWait reports whether the first of some rows is a call, or would be overtaken by another of its sender's.
-func cannotWait(items []*item) bool {
-	first := items[0]
-	return sense(&first.Report).Travels() || first.Reporter != "" && slices.ContainsFunc(items[1:], func(it *item) bool { return it.Reporter == first.Reporter })
+func (it *item) cannotWait() bool { return sense(&it.Report).Travels() }
+
+// holdBackAfter returns those of some rows that may overtake one for which a cloudlet has no room.
+func (s *sender) holdBackAfter(to int, refused *item, later []*item) []*item {
+	if refused.Reporter == "" {
+		return later
+	}
+	if s.waitForRoom[to] == nil {
+		s.waitForRoom[to] = map[string]bool{}
+	}
+	s.waitForRoom[to][refused.Reporter] = true
+	return s.withoutWaiting(to, later)
+}
+
+// withoutWaiting counts the rows that it leaves out.
+func (s *sender) withoutWaiting(to int, items []*item) []*item {
+	return slices.DeleteFunc(items, func(it *item) bool {
+		waits := s.waitForRoom[to][it.Reporter] && !it.cannotWait()
+		if waits {
+			s.count([]*item{it}, []outcome{{Outcome: report.Outcome{Status: http.StatusInsufficientStorage}}})
+		}
+		return waits
+	})
 }
 
 func withoutPhotos(to Cloudlet, it *item) request {
