@@ -77,3 +77,5 @@ The same torture then ran 18 times, three at once on eight cores that other work
 In the one whose logs were read, the leader took 1 to 4 s for each step of a 1 s epoch, for 100 s. Its backlog grew meanwhile, and was shrinking fast when the torture's two minutes of patience ended. So no hub was stuck, but a machine that is starved so badly still fails this test.
 
 The fourth failure had two flags. `called` was [a real loss](bugs/bug-grave-call-leaves-its-words.md). `counted` was the judge's fault: after a restore it wanted an event announced as late in a missed epoch, though the last ranking before that epoch had shown it. The judge took the epoch just before for the neighbour, even if that had no ranking yet. It now takes the nearest one that had, within the window, as the product does.
+
+`TestAPatchGoesOnWhereAKilledCloudletLeftIt` passed about 15 times after the patch was made quicker, some of them on a starved machine. It failed once, because its source was edited between the test's two builds.
