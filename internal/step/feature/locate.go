@@ -172,7 +172,7 @@ func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot, tickYielded
 		f.mean(spot{at: site, precisionM: defaultAccuracyM})
 	case pinned:
 		f.place(Site, spot{at: site, precisionM: pin.precisionM})
-	case here != unlikely, tickYielded:
+	case here == surely, here == perhaps && pin.doubt != position.Far, tickYielded: // A distant pin may show that the site is wrong.
 		f.place(Site, spot{at: site, precisionM: compactM})
 	}
 }
