@@ -6,7 +6,7 @@
    2,000 cloudlets need 50 GB of their own, and wake in the same millisecond. On one machine they would queue for the hubs' cores, and that queue would hide the shares that are asked for.
    The smallest cluster for that is nine machines of 8 cores. Three have a hub on 4 cores, with its line and its client on the rest. Six have 333 cloudlets each.
 2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes nine machines too. Three of them ran on a second nine, beside the first question's run.
-3. **Do this round's formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes three hubs, four cloudlets, a mirror and a client, of one or two cores each.
+3. **Do the new formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes three hubs, four cloudlets, a mirror and a client, of one or two cores each.
 4. **Does the first table still hold after the changes to failovers and to the first read?** It takes the nine again, with the same workload.
 
 ## The run

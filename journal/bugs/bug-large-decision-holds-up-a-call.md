@@ -1,6 +1,6 @@
 # One large decision from a site held up a dying call
 
-- **Found by** the model tester `t2` (`site_decision_blocks_dying_call`).
+- **Found by** a model tester (`site_decision_blocks_dying_call`).
 - **It showed** so: On a budget of 12,000 bytes, staff at a cut-off site acknowledged 1,000 calls at once. After the link returned, "My baby is not breathing" took a whole epoch to reach the hubs.
 - **Cause:** Decisions go home at a sixth of the budget, but at least one whole item goes at a time. This one took the whole budget, and the calls share its lane, which keeps its order.
 - **Fix:** An answer over half an epoch's share travels in pieces of that size, half an epoch apart. The hub asks for each (`homeward/pieces.go`).

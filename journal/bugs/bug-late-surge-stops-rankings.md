@@ -1,6 +1,6 @@
 # A surge after the learning cut stopped all rankings
 
-- **Found by** the model tester `limits` (`sudden_surge_of_pleas_stops_rankings`).
+- **Found by** a model tester (`sudden_surge_of_pleas_stops_rankings`).
 - **It showed** so: Eight quiet cloudlets saved 60,000 pleas from one city in an epoch's last 10 s. No ranking came in 210 s. 30,000 cost 31 s, and the same pleas before the learning cut cost under a second.
 - **Cause:** Two things.
   - `Learn` plans the strides for the rest of the epoch, and a quiet fleet's stride is 1. Only each link's own limit bounded the late sample, and fast links have no limit to speak of. So all 60,000 became evidence.

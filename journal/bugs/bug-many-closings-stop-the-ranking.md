@@ -1,6 +1,6 @@
 # 300 closings in one epoch stopped the ranking, and then it counted nobody
 
-- **Found by** the model tester `limits` (`many_closings_stop_the_ranking`).
+- **Found by** a model tester (`many_closings_stop_the_ranking`).
 - **It showed** so: In a region of 3,000 rows, 200 `resolve` rulings took the hub 310 CPU-s. The first ranking came 52 s late, with no event and all eight healthy cloudlets missing.
 - **Cause:** The closings of one `Learn` share a scheme, but seven places did the scheme's work for each closing.
 

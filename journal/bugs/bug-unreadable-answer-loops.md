@@ -1,6 +1,6 @@
 # One answer that the hub could not read stopped a revision for ever
 
-- **Found by** the model testers `exact` (`revision_closes_link_for_ever`) and `limits` (`large_score_drops_the_cloudlet`).
+- **Found by** two model testers (`revision_closes_link_for_ever`, `large_score_drops_the_cloudlet`).
 - **It showed** so: 30 epochs after a cloudlet's return its reports were in no ranking, and the hub had closed another cloudlet's link 89 times. And a cloudlet with 273,000 reporters of one event, under the longest window and highest weight, was missing from every ranking.
 - **Causes:**
   - A vote that was read by newer words lost a kind that its epoch lacked, but stayed `Guessed`. Without a kind, that bit means a photo without words, which the decoder refuses beside a name.
