@@ -75,6 +75,31 @@ Each was read in the diff, and the doubtful ones beside the code that they test.
 | `store.soon`, a new helper; `scenetest.Readings`; `incident.checkBook` | As strict. The first goes by the log's own clock. The others draw more kinds of case |
 | `calls.checkSeen`, `desk`'s test of a minority, the access point's test, and the simulator's check for contained panics | Stricter |
 
+## A second review
+
+Another model, which wrote none of these, read the first reviewer's own changes, and the checks that changed after 6da3daba.
+
+| Change | Verdict |
+|---|---|
+| "Take back the judge's excuses that could hide a wrong answer" | Stricter. Each excuse only gains conditions. A missing repeat counts itself, so it still needs a later one in a row |
+| "Let verify excuse only as many moves as an upgrade left unsure" | Stricter in every count. While any event is unsure, it no longer compares the order of the other events' moves. It still prints that it skipped the step's moves |
+| "Have the torture's clients read what a restore will lose" | As strict. The judge is unchanged, and learns only what the hubs had published. The hubs stop up to 1 s later. A revision that comes during that last read can still raise a false alarm |
+| `sms.TestATextAnswersTheLastThingThatItsPhoneWasSent` | Follows from the fix. It had required that a yes make no call. A no is checked as before |
+| Two tests of "Here" in `intake/answer_test.go` | Follow from the fix, which saves the tick. They now forbid a pin, which is what would send a crew to the station |
+| `importer.TestARowWithoutRoomForItsPhotoHoldsUpNoOther` | The same checks |
+| `outage.TestARetiredCloudletStillSendsTheCallsAndPossiblePleasThatWaitThere` | It gains a restart of each end, **but has become weaker.** Its backlog drains within the new grace of 15 s and an epoch, so it passes with `calls.HasMoreAt` always false. So does its earlier form, without the restarts, which also passes on the true code |
+
+The tables of [the promises](../docs/promises.md) meant what they did at 21001be6. The other pages were compared with a list of that release's promises, by reading and by a search for their words. Few were tried against the code.
+
+| Promise | What had happened | Now |
+|---|---|---|
+| A district's ranking is exact | Its rare miss of a new event had become a thing that the claim does not cover | It is called a bug again, and is still open |
+| A failing step, quiet cloudlets, pages of calls, pushes across a failover, an away node's purge, undoing an undo, phones' probes, certificates | Gone from the shorter manual | Back among the promises, each with its test |
+| Weights outlast an upgrade; a dark district in short epochs | Gone | Back on their pages |
+| Every grave scene without a team is pushed | A flood's are not, so that they hold up no other | Narrower, and says so |
+| A purge leaves only carried calls | It also leaves a closed row that an open one needs, and an address whose call may be away | Narrower, so that no plea loses its words |
+| A split that would divide nothing is refused at once | Only if the event has 12 reports | Narrower. The next ranking says what became of it |
+
 ## Wrong guesses
 
 - The excuse for a full disk looked unused, since a hub keeps a reserve. A hub stopped at each of ten sudden full disks: it looks at its disk every 5 s, and a write came first. It is the restart that keeps the promise.
