@@ -16,6 +16,9 @@ type News struct {
 	Received time.Time
 	// Plight is the gravest that any of them gives in each respect. After a closing it is that of the whole row.
 	Plight plight.Plight
+	// points is the urgency of their own words. teamHasLeft means that they have reopened a call that was in danger.
+	points      int
+	teamHasLeft bool
 }
 
 // newsOf returns nil if a commander has seen each of a row's messages.
@@ -37,8 +40,13 @@ func (q *quoter) newsOf(r *row, made []storedDecision) (news *News) {
 			news.Text, news.Received, gravest = m.Text, m.Received, said
 		}
 	}
-	if news != nil && returnOf(r, made).Reopened && !r.allClear() { // Its team has left, whatever the words say.
+	if news == nil {
+		return nil
+	}
+	news.points = news.Plight.Urgency()
+	if returnOf(r, made).Reopened && !r.allClear() { // Its team has left, whatever the words say.
 		news.Plight = news.Plight.With(r.Plight)
+		news.teamHasLeft = news.Plight.Urgency() > 0
 	}
 	return news
 }
@@ -65,5 +73,5 @@ func (n *News) summary() scene.News {
 	if n == nil {
 		return scene.News{}
 	}
-	return scene.News{Points: n.Plight.Urgency(), At: milliOf(n.Received)}
+	return scene.News{Points: n.points, At: milliOf(n.Received), TeamHasLeft: n.teamHasLeft}
 }

@@ -51,11 +51,13 @@ type News struct {
 	// Points is their urgency by themselves, and At the Unix millisecond of the gravest.
 	Points int
 	At     uint64
+	// TeamHasLeft means that they have reopened a call that was in danger. Most such messages are thanks, so that only breaks a tie.
+	TeamHasLeft bool
 }
 
 // Rank puts the gravest news first, and then the newest. Old news that nobody reads must not keep new news out of sight.
 func (n News) Rank(row uint64) Rank {
-	return Rank{Urgency: n.Points, Since: math.MaxUint64 - n.At, Row: row}
+	return Rank{Urgency: 2*n.Points + oneIf(n.TeamHasLeft), Since: math.MaxUint64 - n.At, Row: row}
 }
 
 func (m *Member) compareAge(other *Member) int {

@@ -47,7 +47,7 @@
         news: {type: boolean, description: "It has an owner, and several teams or some `unread` calls."}
         said:
           type: object
-          description: "With `news`, the gravest message that no commander has seen, or the newest among equals. Its `urgency` and `reasons` go only by its call's unread messages. A viewer gets no text."
+          description: "With `news`, the gravest message that no commander has seen, or the newest among equals. Its `urgency` and `reasons` go only by its call's unread messages, or by the whole call if they have reopened it. A viewer gets no text."
           required: [text, received, urgency, reasons]
           properties: {text: *string, received: {type: string, format: date-time}, urgency: *integer, reasons: {type: array, items: *string}}
         calls: {type: array, items: *string, description: The gravest first.}
