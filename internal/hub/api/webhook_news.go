@@ -80,9 +80,10 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 
 // standingOf changes when a call comes back, or when a team would be sent elsewhere for it. The ledger keeps it, so it must be the same in every release.
 func standingOf(m *scene.Member, to scene.Destination) uint64 {
-	text := make([]byte, 0, 64)
+	text := make([]byte, 0, 80)
 	for _, n := range []uint64{
 		m.Return.After, to.House, to.Building, uint64(to.Qualifiers[0]), uint64(to.Qualifiers[1]), uint64(to.Qualifiers[2]), uint64(to.Block.Lat), uint64(to.Block.Lon),
+		uint64(to.Street), uint64(to.Rest),
 	} {
 		text = binary.BigEndian.AppendUint64(text, n)
 	}

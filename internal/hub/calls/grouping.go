@@ -327,6 +327,7 @@ func spotOf(r *row, q *quoter) scene.Spot {
 	heading := r.Shown(q.quote)
 	s, house := namesOf(&heading)
 	if s.ErrorM = heading.PrecisionM; s.Key() == 0 {
+		s.Street = standFor(string(appendPlain(nil, heading.Place)))
 		return s
 	}
 	named, town := &q.quote(r.Named).Call, heading.Area

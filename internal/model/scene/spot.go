@@ -27,6 +27,8 @@ const (
 type Spot struct {
 	// House stands for a number and a street, and Building for the name of a building. Either may be 0.
 	House, Building uint64
+	// Street stands for the place that a row gives if it has neither. No row is grouped by it.
+	Street uint32
 	// Rest stands for the street's direction, and for all else that the caller typed as part of the address. It is 0 if there is none.
 	Rest uint32
 	// Qualifiers stand for the postcode, the street's sort and the town. Each is 0 if the caller left it out.
