@@ -27,7 +27,7 @@ func TestTheOpenAPIFileNamesEveryFieldThatAReplyCanHave(t *testing.T) {
 	}
 	for name, reply := range map[string]any{
 		"Ranking": ranking.Ranking{}, "Steps": ranking.Steps{}, "EventDetails": event{}, "LateEvent": lateEvent{}, "ShiftEvent": shiftEvent{},
-		"District": districtSummary{}, "Found": found{}, "HistoryPoint": historyPoint{}, "Change": announcement{}, "Progress": progress{}, "Hiding": ledger.Hiding{},
+		"District": districtSummary{}, "Found": found{}, "HistoryPoint": historyPoint{}, "Change": announcement{}, "Progress": progress{}, "Hiding": shownHiding{},
 		"Map": geography{}, "Loss": ledger.Loss{}, "Revocation": ledger.Revocation{}, "Member": listedMember{}, "Ruling": listedRuling{},
 		"Calls": callsPage{}, "Call": calls.Row{}, "Reports": inquiry.Page{}, "Summary": summary{}, "Status": status{},
 	} {

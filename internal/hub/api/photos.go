@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/hub/gallery"
@@ -123,10 +124,13 @@ func (s *server) getFullPhoto(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// hasPreview is true also of a photo that is not served, because its sender is muted or its bytes have yet to come.
-func (s *server) hasPreview(preview string) bool {
+// itemsOf has those of a photo that is not served too, because its sender is muted or its bytes have yet to come.
+func (s *server) itemsOf(preview string) []*ledger.Item {
 	var id photo.ID
-	return id.UnmarshalText([]byte(preview)) == nil && len(s.Ledger.ItemsOf(id)) > 0
+	if id.UnmarshalText([]byte(preview)) != nil {
+		return nil
+	}
+	return s.Ledger.ItemsOf(id)
 }
 
 func (s *server) hidePhoto(hidden bool) handler {
@@ -138,19 +142,35 @@ func (s *server) hidePhoto(hidden bool) handler {
 			return err
 		}
 		id := r.PathValue("id")
-		if !s.Ledger.Hidden(id) && !s.hasPreview(id) {
+		if !s.Ledger.Hidden(id) && len(s.itemsOf(id)) == 0 {
 			if _, _, err := s.Gallery.Preview(id); err != nil {
 				return photoFailure(err)
 			}
 		}
 		book := cmp.Or(s.Running, s.Ledger).As(access.WarrantOf(r.Context()))
-		if err := book.HidePhoto(id, holderOf(r).Author(asked.By), hidden, s.Now()); err != nil {
+		hiding := ledger.Hiding{Photo: id, Hidden: hidden, By: holderOf(r).Author(asked.By), At: s.Now()}
+		if items := s.itemsOf(id); s.Running != nil && len(items) > 0 {
+			hiding.Shot = items[0].Photo.Shot
+		}
+		if err := book.Hide(hiding); err != nil {
 			return err
 		}
 		return writeJSON(w, http.StatusOK, map[string]bool{"hidden": hidden})
 	}
 }
 
+// shownHiding leaves out what the photo looks like.
+type shownHiding struct {
+	Photo  string    `json:"photo"`
+	Hidden bool      `json:"hidden"`
+	By     string    `json:"by"`
+	At     time.Time `json:"at"`
+}
+
 func (s *server) getHidings(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, map[string][]ledger.Hiding{"hidings": s.Ledger.Hidings()})
+	shown := []shownHiding{}
+	for _, h := range s.Ledger.Hidings() {
+		shown = append(shown, shownHiding{h.Photo, h.Hidden, h.By, h.At})
+	}
+	return writeJSON(w, http.StatusOK, map[string][]shownHiding{"hidings": shown})
 }

@@ -17,13 +17,21 @@ type Hiding struct {
 	Hidden bool      `json:"hidden"`
 	By     string    `json:"by"`
 	At     time.Time `json:"at"`
+	// Shot is there for a photo of an ended operation, of which this one has no item.
+	Shot photo.Shot `json:"shot,omitzero"`
 }
 
 func (h Hiding) key() string { return fmt.Sprint(h.Photo, " ", h.Hidden, h.At.UnixNano()) }
 
 // HidePhoto hides a photo, or shows it again. It does nothing if that is so already.
 func (l *Ledger) HidePhoto(id, by string, hidden bool, at time.Time) error {
-	_, err := l.submit(command{Hide: &Hiding{id, hidden, by, at.UTC()}})
+	return l.Hide(Hiding{Photo: id, Hidden: hidden, By: by, At: at})
+}
+
+// Hide is HidePhoto for a Hiding that may have a Shot.
+func (l *Ledger) Hide(h Hiding) error {
+	h.At = h.At.UTC()
+	_, err := l.submit(command{Hide: &h})
 	return err
 }
 
@@ -55,7 +63,7 @@ func (m *memory) decideHiding(h Hiding) (effect, error) {
 func (m *memory) absorbHiding(h Hiding) {
 	m.hidings, m.hidden[h.Photo] = append(m.hidings, h), h.Hidden
 	if h.Hidden {
-		m.hiddenShots = union(m.hiddenShots, m.shotOf(h.Photo), shotKey)
+		m.hiddenShots = union(m.hiddenShots, m.shotOf(h), shotKey)
 	}
 }
 
@@ -113,10 +121,13 @@ func (l *Ledger) HideAs(running *Ledger) {
 	}
 }
 
-// shotOf returns the shot of the preview with an ID, or none.
-func (m *memory) shotOf(text string) []photo.Shot {
+// shotOf returns the shot of a Hiding's photo, or none.
+func (m *memory) shotOf(h Hiding) []photo.Shot {
+	if h.Shot != (photo.Shot{}) {
+		return []photo.Shot{h.Shot}
+	}
 	var id photo.ID
-	if id.UnmarshalText([]byte(text)) != nil || len(m.photos.byPhoto[id]) == 0 {
+	if id.UnmarshalText([]byte(h.Photo)) != nil || len(m.photos.byPhoto[id]) == 0 {
 		return nil
 	}
 	return []photo.Shot{m.photos.byPhoto[id][0].Photo.Shot}

@@ -192,7 +192,7 @@ func (m *memory) reachAfter(e effect) Reach {
 			next.Enrolled = []string{member.ID}
 		}
 	case f.Hiding != nil && f.Hiding.Hidden:
-		next.Hidings, next.HiddenShots = []Hiding{*f.Hiding}, m.shotOf(f.Hiding.Photo)
+		next.Hidings, next.HiddenShots = []Hiding{*f.Hiding}, m.shotOf(*f.Hiding)
 	case f.Operations != nil:
 		next.Operations = m.operations.list.Join(f.Operations.Purged)
 	case f.Cluster != nil:
