@@ -176,7 +176,7 @@ func (m *memory) keptFacts() (kept []keptFact[fact], _ error) {
 		if f.Began != nil {
 			f.Began.Events = step.Remembered{}
 		}
-		if f.outlastsItsOperation() {
+		if endsWebhook := f.Push != nil && f.Push.IsGone; f.outlastsItsOperation() || endsWebhook {
 			kept = append(kept, keptFact[fact]{rare.N, f})
 		}
 	}
