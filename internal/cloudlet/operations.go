@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/outbox"
@@ -15,6 +16,7 @@ import (
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 	"crest/internal/step/tally"
 )
 
@@ -88,17 +90,29 @@ func (h *health) followOperations(ctx context.Context, order operation.Order) (o
 }
 
 func (h *health) readerAtSwitch() store.Reader {
-	pleas := &pleaSorter{rules: h.rules.Load, inDoubt: true}
+	pleas := &pleaSorter{rules: h.rules.Load, reader: tally.NewReader(h.rules.Load()), inDoubt: true}
+	read := func(r *report.Report) (got feature.Features) {
+		_ = contain.Run(func() error { got = pleas.reader.Read(nil, r); return nil }) // What cannot be read is a plea, and has no address.
+		return got
+	}
+	houseOf := func(r *report.Report) string {
+		for _, p := range read(r).Phrases {
+			if p.Address {
+				return p.Names[0]
+			}
+		}
+		return ""
+	}
 	sortOf := func(r *report.Report) store.Sort {
 		switch danger, address := pleas.read(r); {
-		case danger && address:
+		case danger && address && read(r).Danger:
 			return store.PlacedPlea
 		case danger:
 			return store.Plea
 		case r.IsCorrection() || h.hasCalled(r) || address && r.Contact != "":
 			return store.Word
 		case address:
-			if read := pleas.reader.Read(nil, r); read.Kind == 0 || read.Guessed {
+			if got := read(r); got.Kind == 0 || got.Guessed {
 				return store.Place
 			}
 		}
@@ -107,7 +121,7 @@ func (h *health) readerAtSwitch() store.Reader {
 	overlooked := func(through uint64) []uint64 {
 		return alarm.Overlooked(alarm.Options{Producer: h.id, Log: h.log, Rules: h.rules.Load, Scheme: func() *tally.Scheme { return nil }}, through)
 	}
-	return store.Reader{SaysExercise: h.rulesForSenders().Settings.Drill, Sort: sortOf, Overlooked: overlooked}
+	return store.Reader{SaysExercise: h.rulesForSenders().Settings.Drill, Sort: sortOf, House: houseOf, Overlooked: overlooked}
 }
 
 // stopAtNextOperation also serves a log that has learnt of one from its mirror. A post stops at a purge too,

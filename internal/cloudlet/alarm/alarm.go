@@ -171,7 +171,8 @@ func (a *Alarm) reader() reader {
 		r = tally.NewReader(newest)
 		a.reading.Store(r)
 	}
-	return reader{r, a.Producer, a.Scheme()}
+	operations, _ := a.Log.Operations()
+	return reader{r, a.Producer, a.Scheme(), operations}
 }
 
 // Waiting counts the calls that the hubs lack, if there is no link or one has waited for longer than a link should take.

@@ -201,7 +201,7 @@ func TestAWitnessCountsOnceHoweverTheCrowdTravels(t *testing.T) {
 func BenchmarkCrowd(b *testing.B) {
 	const crowd = 2000
 	r := rules.Default()
-	reader := reader{tally.NewReader(r), "p1", must(tally.NewScheme(r, &catalog.Catalog{Events: []catalog.Event{namedSchool}, LastID: 9}, nil))}
+	reader := reader{tally.NewReader(r), "p1", must(tally.NewScheme(r, &catalog.Catalog{Events: []catalog.Event{namedSchool}, LastID: 9}, nil)), nil}
 	a, q, log, now := &Alarm{}, newQueue("", 5*time.Minute), &inMemory{}, time.Now()
 	a.reports = log
 	var codec call.Codec

@@ -100,7 +100,7 @@ func BenchmarkDaily(b *testing.B) {
 			epoch = now
 		}
 		seq, reports = seq+1, reports+1
-		reader := reader{words, report.Producer, schemes[epoch]}
+		reader := reader{words, report.Producer, schemes[epoch], nil}
 		if queues[report.Producer] == nil {
 			queues[report.Producer] = newQueue(report.Producer, options.Epoch)
 		}

@@ -11,6 +11,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/operation"
 	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/scene"
@@ -41,7 +42,8 @@ type reader struct {
 	*tally.Reader
 	producer string
 	// scheme is nil until the hub has sent one.
-	scheme *tally.Scheme
+	scheme     *tally.Scheme
+	operations operation.List
 }
 
 func (r reader) read(saved store.Saved) *reading {
@@ -62,8 +64,11 @@ func (r reader) read(saved store.Saved) *reading {
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()
 	}
-	if r.Rules.Settings.Drill && saved.Report.SaysNoDrill() {
+	switch {
+	case r.Rules.Settings.Drill && saved.Report.SaysNoDrill():
 		vote.Danger, vote.Plight.Signs = true, vote.Plight.Signs|plight.NoDrill
+	case r.operations.HeedsNoDrill(saved.Received) && saved.Report.SaysNoDrill(): // It is sent after the drill, and needs no mark there.
+		vote.Danger = true
 	}
 	if vote.Danger = vote.Danger && !saved.Report.Withdraws; vote.Danger {
 		vote.Plight.Signs |= r.signsIn(saved.Report.Remarks)

@@ -1,7 +1,9 @@
 package sms
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -9,13 +11,36 @@ import (
 
 // In a drill, each reply says so, and how to say that an emergency is real. Whoever does that is no longer told of the exercise.
 
-func (d *Desk) saysNoDrill(r *report.Report) bool { return d.rules().Settings.Drill && r.SaysNoDrill() }
+// saysNoDrill also hears a reply that comes after the drill's end.
+func (d *Desk) saysNoDrill(r *report.Report) bool {
+	operations, _ := d.log.Operations()
+	now, _ := d.log.Now()
+	return (d.rules().Settings.Drill || operations.HeedsNoDrill(now)) && r.SaysNoDrill()
+}
 
 // asRealCall makes a call of such a text. It takes along the words of the one before, which a bare "REAL" is about.
 func (d *Desk) asRealCall(told report.Report) report.Report {
 	told.Danger = true
-	if earlier := d.senders.textsOf(told.Reporter); len(earlier) > 0 && !d.namesAnotherPlace(&told, &earlier[len(earlier)-1].Report) {
+	switch earlier := d.senders.textsOf(told.Reporter); {
+	case len(earlier) == 0:
+		return d.withWordsFromTheDrill(told)
+	case d.namesAnotherPlace(&told, &earlier[len(earlier)-1].Report):
+		return told
+	default:
 		return restating(told, &earlier[len(earlier)-1].Report)
+	}
+}
+
+// withWordsFromTheDrill takes along all that the sender has left in a drill that has just ended, since the hubs have dropped that.
+func (d *Desk) withWordsFromTheDrill(told report.Report) report.Report {
+	left, err := d.log.LeftInTheDrill(told.Reporter)
+	if err != nil {
+		slog.Warn("cannot read all that a real caller has written in the drill", "error", err)
+	}
+	for _, text := range slices.Backward(left) {
+		if !strings.Contains(told.Text, text.Report.Text) {
+			told.Text = restating(told, &text.Report).Text
+		}
 	}
 	return told
 }

@@ -215,5 +215,6 @@ func (d *Desk) namesAnotherPlace(answer, asked *report.Report) bool {
 
 // isAnswerIn reports whether a saved report is what turnOf made of a text.
 func isAnswerIn(saved *report.Report, text string) bool {
-	return saved.Danger && saved.Text == text || saved.IsCorrection() && (strings.HasSuffix(saved.Text, "\n"+text) || saved.Remarks == noRemark+text)
+	restates := strings.HasSuffix(saved.Text, "\n"+text)
+	return saved.Danger && (saved.Text == text || restates) || saved.IsCorrection() && (restates || saved.Remarks == noRemark+text)
 }

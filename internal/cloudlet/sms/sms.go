@@ -16,6 +16,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/operation"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -32,6 +33,9 @@ type Log interface {
 	FindOrigin(report.OriginID) (store.Saved, error)
 	Find(reporter, id string) (store.Saved, error)
 	MayHaveHad(r *report.Report, sent time.Time) (bool, error)
+	Operations() (operation.List, <-chan struct{})
+	LeftInTheDrill(reporter string) ([]store.Saved, error)
+	Now() (time.Time, bool)
 	Get(seq uint64) (store.Saved, error)
 	Head() uint64
 	Dir() string

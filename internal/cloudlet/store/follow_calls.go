@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -16,7 +17,7 @@ import (
 // Of the reports that stay with an ended operation, the next one keeps:
 //
 //   - those of the calls and possible pleas that the hubs carry over;
-//   - the real pleas that the hubs lack, and all else of their senders' that they lack;
+//   - the real pleas that the hubs lack, and all else of their senders' that they lack. In a drill, findRealSenders says whose are real;
 //   - a closed call whose sender has written since, unheard, and in a drill the call of someone who has since said that it is real;
 //   - a recent address that stands alone, whose call may still wait at another cloudlet;
 //   - the pleas that an earlier release has passed over.
@@ -31,7 +32,7 @@ const (
 	Place
 	// Word may belong to a call: it is a correction, say, or its sender has called elsewhere.
 	Word
-	// Plea is a call by itself, or may be one. A PlacedPlea gives its own address too.
+	// Plea is a call by itself, or may be one. A PlacedPlea surely is, and gives its own address too.
 	Plea
 	PlacedPlea
 )
@@ -41,6 +42,8 @@ type Reader struct {
 	// SaysExercise means that the form has said so until now.
 	SaysExercise bool
 	Sort         func(*report.Report) Sort
+	// House names the address that a report gives, or is "".
+	House func(*report.Report) string
 	// Overlooked returns the seqs of the pleas and words that an earlier release has not sent, of those up to a seq.
 	Overlooked func(through uint64) []uint64
 }
@@ -59,6 +62,8 @@ type keeper struct {
 	// callers are the senders whose words go on. unsent has all that the hubs may lack of each sender.
 	callers map[string]bool
 	unsent  map[string][]uint64
+	// real has the keys of the senders who are known to be no actors.
+	real map[uint64]bool
 	// unheard has each sender's first message that may need an earlier one, and places their addresses.
 	unheard map[string]Saved
 	places  map[string][]uint64
@@ -69,7 +74,7 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 		Store: s, Reader: reader, Handover: h, ended: ended, kept: map[uint64]bool{}, overlooked: map[uint64]bool{}, recalled: map[uint64]bool{},
 		callers: map[string]bool{}, unsent: map[string][]uint64{}, unheard: map[string]Saved{}, places: map[string][]uint64{},
 	}
-	if err := k.keepCarried(); err != nil {
+	if err := errors.Join(k.findRealSenders(), k.keepCarried()); err != nil {
 		return err
 	}
 	if err := errors.Join(k.keepUnsent(ctx), k.keepOverlooked(), k.recall(ctx)); err != nil {
@@ -99,7 +104,37 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	return nil
 }
 
+// findRealSenders judges a drill's senders as the hubs do: all that someone writes is real, if one call of theirs is.
+func (k *keeper) findRealSenders() error {
+	k.real = map[uint64]bool{}
+	if !k.ended.known.Running().Drill {
+		return nil
+	}
+	for _, sender := range k.RealCallers {
+		k.real[sender] = true
+	}
+	unheard := map[string]bool{}
+	err := k.scanIn(k.ended, k.Sent, k.Head(), func(saved Saved) error {
+		unheard[saved.Report.Reporter] = true
+		return nil
+	})
+	if err != nil || len(unheard) == 0 {
+		return err
+	}
+	return k.scanIn(k.ended, 0, k.Head(), func(saved Saved) error {
+		r := &saved.Report
+		if sender := call.SenderKey(r.Reporter); unheard[r.Reporter] && sender != 0 && k.isRealItself(&saved) && (r.SaysNoDrill() || k.Sort(r) >= Plea) {
+			k.real[sender] = true
+		}
+		return nil
+	})
+}
+
 func (k *keeper) isReal(saved *Saved) bool {
+	return k.real[call.SenderKey(saved.Report.Reporter)] || k.isRealItself(saved)
+}
+
+func (k *keeper) isRealItself(saved *Saved) bool {
 	last := k.ended.known.Running()
 	return !last.Drill || k.ended.Missed(saved.Seq) || saved.Report.SaysNoDrill() ||
 		k.ended.known.WasRealBefore(last.ID, operation.Message{Home: k.Producer(), Received: saved.Received})
@@ -201,7 +236,7 @@ func (k *keeper) keepOverlooked() error {
 }
 
 // recall finds the call that each unheard message follows, with what its sender has written since. It goes again, unless it is carried.
-// An address that follows a call here has been sent with that, and so waits for no other.
+// Only a sure plea for another house begins another call. An address that follows a call here has been sent with that, and so waits for no other.
 func (k *keeper) recall(ctx context.Context) error {
 	var earliest time.Time
 	for _, first := range k.unheard {
@@ -216,18 +251,19 @@ func (k *keeper) recall(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sinceCall := map[string][]uint64{}
+	sinceCall, houses := map[string][]uint64{}, map[string]string{}
 	err = k.scanIn(k.ended, from, k.Head(), func(saved Saved) error {
 		sender := saved.Report.Reporter
 		first, isSought := k.unheard[sender]
 		if !isSought || saved.Seq >= first.Seq || !k.isSent(saved.Seq) || first.Received.Sub(saved.Received) > call.FollowFor {
 			return nil
 		}
-		switch had, sort := sinceCall[sender], k.Sort(&saved.Report); {
-		case sort == PlacedPlea, sort == Plea && had == nil:
-			sinceCall[sender] = []uint64{saved.Seq}
+		had, sort, house := sinceCall[sender], k.Sort(&saved.Report), k.House(&saved.Report)
+		switch isForAnotherHouse := sort == PlacedPlea && houses[sender] != "" && house != houses[sender]; {
+		case isForAnotherHouse, sort >= Plea && had == nil:
+			sinceCall[sender], houses[sender] = []uint64{saved.Seq}, house
 		case had != nil && len(had) < mostRecalled:
-			sinceCall[sender] = append(had, saved.Seq)
+			sinceCall[sender], houses[sender] = append(had, saved.Seq), cmp.Or(house, houses[sender])
 		}
 		return nil
 	})

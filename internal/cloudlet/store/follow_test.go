@@ -68,6 +68,22 @@ func TestWhatASwitchKeepsOfACountedLog(t *testing.T) {
 		"the words that lead up to a plea that is owed": {texts: []string{"ben: hello", "ana: hello", "ana: plea"}, shown: seqs{2, 3}},
 		"an actor": {texts: []string{"ana: placed", "ana: plea"}, ended: operation.Operation{Drill: true}},
 		"a caller who has since said that it's no drill": {texts: []string{"ana: placed", "ana: hello", "ana: REAL"}, ended: operation.Operation{Drill: true}, shown: seqs{1, 2, 3}, owed: seqs{1}},
+		"a real caller whose call was closed":            {texts: []string{"ana: REAL", "ana: placed", "ben: placed"}, ended: operation.Operation{Drill: true}, shown: seqs{2}},
+		"a plea before its sender says that it's no drill": {
+			texts: []string{"ben: hello", "ana: placed", "ben: placed", "ana: REAL"}, ended: operation.Operation{Drill: true}, shown: seqs{2, 4},
+		},
+		"a caller who has said so at another cloudlet": {
+			texts: []string{"ben: hello", "ana: placed", "ben: placed"}, ended: operation.Operation{Drill: true}, shown: seqs{2},
+			change: func(_ *Store, h *operation.Handover, _ *Reader) { h.RealCallers = seqs{call.SenderKey("ana")} },
+		},
+		"a closed call of several pleas, after one for another house": {
+			texts: []string{"ana: placed at 3", "ana: placed at 7", "ana: plea", "ana: placed at 7", "ana: hello"}, shown: seqs{2, 3, 4, 5}, owed: seqs{2, 3, 4},
+			change: func(_ *Store, h *operation.Handover, _ *Reader) { h.Sent = 4 },
+		},
+		"a closed call whose address came later": {
+			texts: []string{"ana: plea", "ana: placed at 7", "ana: hello"}, shown: seqs{1, 2, 3}, owed: seqs{1, 2},
+			change: func(_ *Store, h *operation.Handover, _ *Reader) { h.Sent = 2 },
+		},
 		"a first drill of which the form said nothing": {
 			texts: []string{"ben: hello", "ana: plea", "ben: hello"}, ended: operation.Operation{Drill: true}, shown: seqs{2, 3},
 			change: func(_ *Store, h *operation.Handover, r *Reader) { h.Counted, r.SaysExercise = 2, false },

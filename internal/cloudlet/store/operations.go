@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/call"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
@@ -183,4 +184,29 @@ func (s *Store) MayHaveHad(r *report.Report, sent time.Time) (bool, error) {
 func (s *Store) Operations() (operation.List, <-chan struct{}) {
 	now := s.current.Load()
 	return now.Operations, now.redivided
+}
+
+// LeftInTheDrill returns, the oldest first, what a sender wrote in the last hours of the operation before, if that was a drill and is not purged.
+func (s *Store) LeftInTheDrill(reporter string) (left []Saved, _ error) {
+	d := s.current.Load().division
+	if len(d.Operations) < 2 || !d.Operations[len(d.Operations)-2].Drill {
+		return nil, nil
+	}
+	const step = 2000
+	drill, running := d.scopeOf(d.Operations[len(d.Operations)-2].ID), s.scope()
+	since, hasPassed := running.Operation.Time().Add(-call.FollowFor), false
+	for through := running.Floor; through > drill.Floor && !hasPassed; through -= min(through, step) {
+		var found []Saved
+		err := s.scanIn(drill, through-min(through, step), through, func(saved Saved) error {
+			isOld := !saved.Received.IsZero() && saved.Received.Before(since)
+			if hasPassed = hasPassed || isOld; !isOld && saved.Report.Reporter == reporter && !running.has(saved.Seq) {
+				found = append(found, saved)
+			}
+			return nil
+		})
+		if left = append(found, left...); err != nil {
+			return left, err
+		}
+	}
+	return left, nil
 }

@@ -61,6 +61,9 @@ func byFirstWord(saysExercise bool) Reader {
 	return Reader{SaysExercise: saysExercise, Sort: func(r *report.Report) Sort {
 		word, _, _ := strings.Cut(r.Text, " ")
 		return map[string]Sort{"plea": Plea, "placed": PlacedPlea, "place": Place, "word": Word}[word]
+	}, House: func(r *report.Report) string {
+		_, house, _ := strings.Cut(r.Text, " at ")
+		return house
 	}}
 }
 

@@ -21,6 +21,8 @@ import (
 type Choice struct {
 	// IsReal, unless nil, keeps only the rows of senders who have written such a message.
 	IsReal func(producer string, c *call.Call) bool
+	// ForADrill means that the next operation must tell those senders from actors too, and so needs such a message of each.
+	ForADrill bool
 	// OnlyDoubtful keeps only the possible pleas.
 	OnlyDoubtful bool
 }
@@ -39,6 +41,8 @@ type Unfinished struct {
 	// Closed are as in a ledger.Beginning. Unsent gives, by their first cloudlets, the origins of those that have come only by another way.
 	Closed []uint64
 	Unsent map[string]call.Stubs
+	// RealCallers are as in an operation.Handover.
+	RealCallers []uint64
 
 	// loads have the chosen rows' messages, and ids what is known of the other IDs.
 	loads     [][]call.CarriedMessage
@@ -77,6 +81,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 		}
 	}
 	holders := c.holders(u.Cursors)
+	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
 	c.listClosedUnsent(&u)
 	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true

@@ -18,13 +18,13 @@ type reader struct {
 	rows     map[uint64]*row
 	messages map[uint64]*message
 	threads  map[uint64]*thread
-	// isReal tells, in a drill, the messages that are no part of it. realThreads has the answers so far.
-	isReal      func(producer string, c *call.Call) bool
-	realThreads map[uint64]bool
+	// isReal tells, in a drill, the messages that are no part of it. proofs has proofOf's answers so far.
+	isReal func(producer string, c *call.Call) bool
+	proofs map[uint64]*message
 }
 
 func newReader(x index, isReal func(string, *call.Call) bool) *reader {
-	return &reader{x, map[uint64]*row{}, map[uint64]*message{}, map[uint64]*thread{}, isReal, map[uint64]bool{}}
+	return &reader{x, map[uint64]*row{}, map[uint64]*message{}, map[uint64]*thread{}, isReal, map[uint64]*message{}}
 }
 
 func remembered[T any](known map[uint64]T, k uint64, read func(uint64) T) T {
@@ -44,13 +44,25 @@ func (r *reader) reading(k uint64) *scene.Message { return &r.message(k).Message
 
 func (r *reader) thread(id uint64) *thread { return remembered(r.threads, id, r.storedThread) }
 
+// proofOf returns a thread's first real message, or nil.
+func (r *reader) proofOf(thread uint64) *message {
+	return remembered(r.proofs, thread, func(id uint64) *message {
+		for _, messageKey := range r.thread(id).Keys {
+			if m := r.message(messageKey); r.isReal(m.Producer, &m.Call) {
+				return m
+			}
+		}
+		return nil
+	})
+}
+
 // hasRealSender reports whether anyone in a row has written a real message, there or elsewhere.
+// A crowd only looks on, so what one of many has written elsewhere says nothing of its scene.
 func (r *reader) hasRealSender(of *row) bool {
-	isReal := func(id uint64) bool {
-		return slices.ContainsFunc(r.thread(id).Keys, func(k uint64) bool { m := r.message(k); return r.isReal(m.Producer, &m.Call) })
-	}
 	for it := range r.items(of, false) {
-		if slices.ContainsFunc(r.message(it.Key).Threads, func(id uint64) bool { return remembered(r.realThreads, id, isReal) }) {
+		m := r.message(it.Key)
+		looksOn := of.Reporters > 1 && (m.Crowd || scene.EchoOf(&m.Call) != 0)
+		if r.isReal(m.Producer, &m.Call) || !looksOn && slices.ContainsFunc(m.Threads, func(id uint64) bool { return r.proofOf(id) != nil }) {
 			return true
 		}
 	}
@@ -72,6 +84,7 @@ func (r *Register) MarkReal(rows []Row, isReal func(producer string, c *call.Cal
 // cargo gathers what goes along.
 type cargo struct {
 	*reader
+	needsProofs bool
 	// chosen has the numbers of the rows that must, the one that has waited longest first.
 	chosen           []uint64
 	isChosen         map[uint64]bool
@@ -84,7 +97,7 @@ type cargo struct {
 
 func newCargo(x index, choice Choice) *cargo {
 	type set = map[uint64]bool
-	c := &cargo{reader: newReader(x, choice.IsReal), isChosen: set{}, taken: set{}, rowsTaken: set{}, isUntried: set{}}
+	c := &cargo{reader: newReader(x, choice.IsReal), needsProofs: choice.IsReal != nil && choice.ForADrill, isChosen: set{}, taken: set{}, rowsTaken: set{}, isUntried: set{}}
 	for line := range uint64(closedLine) {
 		for stored := range x.scan(key(linesTable, line), nil, false) {
 			var l listing
@@ -103,6 +116,9 @@ func (c *cargo) loads() (all [][]*message) {
 	for i, number := range c.chosen {
 		for c.takeRow(number); len(c.untried) > 0; {
 			t := c.thread(c.untried[0])
+			if c.needsProofs && c.proofOf(c.untried[0]) != nil {
+				c.takeMessage(c.proofOf(c.untried[0]).Key)
+			}
 			delete(c.isUntried, c.untried[0])
 			if c.untried = c.untried[1:]; !c.sortsAlike(t) {
 				for _, messageKey := range t.Keys {
@@ -116,6 +132,22 @@ func (c *cargo) loads() (all [][]*message) {
 		}
 	}
 	return all
+}
+
+// realCallers returns, rising, the senders of what is taken from a drill who have written a real message.
+func (c *cargo) realCallers() (senders []uint64) {
+	if c.isReal == nil {
+		return nil
+	}
+	for messageKey := range c.taken {
+		for _, id := range c.message(messageKey).Threads {
+			if sender := c.thread(id).Sender; sender != 0 && c.proofOf(id) != nil {
+				senders = append(senders, sender)
+			}
+		}
+	}
+	slices.Sort(senders)
+	return slices.Compact(senders)
 }
 
 func (c *cargo) takeRow(number uint64) {

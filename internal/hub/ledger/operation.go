@@ -41,6 +41,8 @@ type Beginning struct {
 	CallsSeen uint64        `json:"calls_seen,omitempty"`
 	// Closed has the keys, rising, of closed messages that their cloudlets have yet to send. No later operation takes them.
 	Closed []uint64 `json:"closed,omitempty"`
+	// RealCallers are as in a Handover, and are kept once for all.
+	RealCallers []uint64 `json:"real_callers,omitempty"`
 	// Trace may be given after a restore. If it is of the operation that begins again, that one's events keep their IDs.
 	Trace *Trace `json:"trace,omitempty"`
 }
@@ -52,9 +54,10 @@ func (b *Beginning) isOfAnEarlierRelease() bool {
 
 // beganFact is the last fact of one operation, and the first that the next one's file holds.
 type beganFact struct {
-	Operations operation.List                `json:"operations"`
-	Handovers  map[string]operation.Handover `json:"handovers,omitempty"`
-	Closed     []uint64                      `json:"closed,omitempty"`
+	Operations  operation.List                `json:"operations"`
+	Handovers   map[string]operation.Handover `json:"handovers,omitempty"`
+	Closed      []uint64                      `json:"closed,omitempty"`
+	RealCallers []uint64                      `json:"real_callers,omitempty"`
 	// Ended is the operation whose record lies in the volumes after the last one's, through the one that ends with this fact.
 	Ended operation.ID        `json:"ended"`
 	Used  ranking.Incarnation `json:"used"`
@@ -150,6 +153,7 @@ func (l *Ledger) OrderFor(cloudlet string) operation.Order {
 	order := operation.Order{List: o.list.WithoutAuthors(), Handovers: map[operation.ID]operation.Handover{}}
 	for _, began := range o.began {
 		if handover, known := began.Fact.Handovers[cloudlet]; known {
+			handover.RealCallers = began.Fact.RealCallers
 			order.Handovers[began.Fact.Operations.Running().ID] = handover
 		}
 	}
@@ -213,7 +217,7 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		f.Operations = f.Operations.Join(operation.List{ended})
 	}
 	if !f.AfterRestore || b.Handovers != nil {
-		f.Handovers = m.handovers(b)
+		f.Handovers, f.RealCallers = m.handovers(b), b.RealCallers
 	}
 	if !b.isOfAnEarlierRelease() {
 		f.Former = &formerRules{mapRulingsOf(m.newest().rules)}

@@ -26,7 +26,8 @@
 // Before a drill, the hubs ask every cloudlet that they have ever counted. They refuse while one does not answer or a call is
 // open, since real people would be taken for actors. Such a cloudlet must return, or be retired. A report that a cloudlet saves
 // before its form says "exercise" is real, and so is one whose sender says that it is no drill. Its call shows in the drill, with `real` set and `exercise` false in every format.
-// Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. The
+// Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. Each cloudlet is told
+// who those senders are, and keeps what they have written there. Into another drill, the message that shows a sender to be real goes along even if it is closed. The
 // first rankings after a real operation also count what that one had not ranked, copies that were carried by hand too.
 //
 // # Ended operations

@@ -64,7 +64,7 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
-	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill()})
+	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill})
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {
@@ -128,7 +128,7 @@ func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 	list, held := s.Ledger.Operations(), s.Ledger.Operation()
 	b := ledger.Beginning{Operation: list.Running(), Trace: s.Recovery.NewestTrace(ctx, 0)}
 	i, _ := list.Index(held.ID)
-	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill()}
+	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: b.Operation.Drill}
 	for j := i + 1; j < len(list); j++ { // A drill follows a real operation only once every call is closed.
 		choice.OnlyDoubtful = choice.OnlyDoubtful || list[j].Drill && !list[j-1].Drill
 	}
@@ -139,7 +139,7 @@ func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 		slog.Error("cannot read the backup's calls, so only those that the cloudlets have come back, without their decisions", "error", err)
 		return b
 	}
-	b.Handovers = s.handovers(left, b.Operation.ID.Time())
+	b.Handovers, b.RealCallers = s.handovers(left, b.Operation.ID.Time()), left.RealCallers
 	for id, h := range b.Handovers {
 		h.Drift = b.Operation.Drift
 		b.Handovers[id] = h

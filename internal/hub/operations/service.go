@@ -139,7 +139,7 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 	now := s.Clock.Now()
 	b := ledger.Beginning{
 		Operation: operation.Operation{ID: operation.ID(now.UnixMilli()), Name: r.Name, Drill: r.Drill, By: r.By},
-		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries, Closed: left.Closed,
+		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries, Closed: left.Closed, RealCallers: left.RealCallers,
 	}
 	for _, h := range b.Handovers {
 		b.Operation.Drift = max(b.Operation.Drift, h.Drift)

@@ -82,3 +82,15 @@ func (l List) FateOf(m Message) Fate {
 	}
 	return Real
 }
+
+// HeedsNoDrill reports whether a sender who says at some time that it is no drill has made a call by that: in a drill,
+// and while a call from one may still be followed up. An unknown time may be any.
+func (l List) HeedsNoDrill(t time.Time) bool {
+	for i, o := range l {
+		isLast := i == len(l)-1
+		if o.Drill && (t.IsZero() || !t.Before(o.ID.Time()) && (isLast || t.Before(l[i+1].ID.Time().Add(call.FollowFor)))) {
+			return true
+		}
+	}
+	return false
+}

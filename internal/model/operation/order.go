@@ -49,6 +49,8 @@ type Handover struct {
 	Hash  uint64      `json:"hash,omitempty"`
 	// Carried are the messages of the calls that go on in the next operation.
 	Carried []uint64 `json:"carried,omitempty"`
+	// RealCallers has the keys, rising, of the senders whose calls go on from a drill. They are the same for all cloudlets.
+	RealCallers []uint64 `json:"real_callers,omitempty"`
 	// Unfetched gives the origins of the possible pleas that go on too, and whose texts the hubs lack.
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
 	// Closed gives those of its messages that have reached the hubs by another way, and were closed.

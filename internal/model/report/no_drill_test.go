@@ -15,3 +15,24 @@ func TestWhoSaysThatItIsNoDrill(t *testing.T) {
 		}
 	}
 }
+
+func TestADeniedOrSupposedRealClaimsNothingAndHidesNoClaim(t *testing.T) {
+	claims := []string{
+		"REAL", "Yes real", "Réel", "no joke this is real", "No, real emergency", "No, es real", "this is a real fire", "it's real please come",
+		"we are in a real emergency", "it's real bad bleeding, not a drill", "I don't know if you can come this is real", "C'est une vraie urgence", NoDrill,
+	}
+	for _, text := range []string{
+		"", "EXERCISE ONLY, this is not a real emergency", "This is a drill. No real emergency.", "it isn’t a real-life emergency", "Es un simulacro, no es real",
+		"No es una emergencia real", "Exercice, ce n'est pas une vraie urgence", "Pas d'urgence réelle", "Hurry, it's real bad", "This is a real mess",
+		"If it is real, reply REAL. / Si es real, responda REAL.", "Pretend this is real", "If this were a real emergency we would call",
+	} {
+		if (&Report{Text: text}).SaysNoDrill() {
+			t.Errorf("%q is taken for real", text)
+		}
+		for _, claim := range claims {
+			if !(&Report{Text: text + "\n" + claim}).SaysNoDrill() {
+				t.Errorf("%q is not heard after %q", claim, text)
+			}
+		}
+	}
+}

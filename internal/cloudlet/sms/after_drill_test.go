@@ -1,0 +1,38 @@
+package sms
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/config"
+	"crest/internal/model/operation"
+	"crest/internal/model/report"
+)
+
+func TestAReplyOfRealJustAfterADrillBringsItsTextsAlong(t *testing.T) {
+	d, log := newDesk(t, config.Kannel)
+	if err := log.SetClock(time.Now(), time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	const ana, actor = "password=" + secret + "&from=%2B15045550156", "password=" + secret + "&from=%2B15045550157"
+	for _, text := range []string{ana + "&id=1&text=We+are+trapped", actor + "&id=2&text=Trapped+at+9+Play+Street", ana + "&id=3&text=12+Elm+Street"} {
+		fromKannel(d, text)
+	}
+	now, _ := log.Now()
+	order := operation.Order{List: operation.List{{Drill: true}, {ID: operation.ID(now.UnixMilli() + 2)}}}
+	reader := store.Reader{SaysExercise: true, Sort: func(*report.Report) store.Sort { return store.Plea }}
+	if err := log.Follow(t.Context(), order, reader); err != nil || !log.IsOfAnEndedOperation(3) {
+		t.Fatalf("the drill's texts have not stayed behind: %v", err)
+	}
+	d.senders.seqs = map[string][]uint64{} // A cloudlet restarts as it follows.
+	for range 2 {
+		if reply := fromKannel(d, ana+"&id=4&text=REAL").Body.String(); !strings.Contains(reply, "a REAL call") {
+			t.Errorf("the reply is %q", reply)
+		}
+	}
+	if saved, _ := log.Get(4); log.Head() != 4 || !saved.Report.Danger || saved.Report.Text != "We are trapped\n12 Elm Street\nREAL" {
+		t.Errorf("of %d reports, the fourth is %+v", log.Head(), saved.Report)
+	}
+}
