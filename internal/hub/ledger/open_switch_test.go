@@ -1,0 +1,42 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/ledger"
+	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/operation"
+	"crest/internal/step"
+)
+
+func TestAnEpochThatIsRankedAgainAfterASwitchGetsANewRevision(t *testing.T) {
+	dir := t.TempDir()
+	l := lt.Open(t, dir)
+	lt.Commit(t, l, lt.Partial(lt.Next(l, lt.Epoch, "Pelican Bridge"), 1))
+	l = switched(t, l, dir, ledger.Beginning{Operation: storm})
+	var wrong error
+	if least := l.LeastRevision(lt.Epoch); least <= 1 {
+		wrong = fmt.Errorf("the epoch's next ranking is revision %d again", least)
+	}
+	knownbug.Always(t, "switch-reuses-revisions", wrong)
+}
+
+func TestASitesOwnBoardMarksAPleaFromBeforeTheDrillAsReal(t *testing.T) {
+	dir, drill := t.TempDir(), operation.Operation{ID: storm.ID, Name: "spring", Drill: true}
+	l := switched(t, lt.Open(t, dir), dir, ledger.Beginning{Operation: drill})
+	plea := &saying("real plea", lt.During(lt.Epoch)).Deliveries[0].Calls[0]
+	if !l.RealInTheDrill()("p0", plea) {
+		t.Fatal("the hubs take it for an actor's")
+	}
+	r, _ := l.NewestRules()
+	site, err := ledger.Branch(t.TempDir(), ledger.Seed{Rules: r, State: step.Start()})
+	orFail(t, err)
+	defer site.Close()
+	var wrong error
+	if !site.RealInTheDrill()("p0", plea) {
+		wrong = fmt.Errorf("the site takes %q for an actor's", plea.Text)
+	}
+	knownbug.Always(t, "site-marks-few-real-calls", wrong)
+}

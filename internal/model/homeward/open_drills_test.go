@@ -1,0 +1,52 @@
+package homeward
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
+	"crest/internal/model/plight"
+)
+
+var (
+	inTheDrill    = time.Date(2027, 1, 5, 11, 0, 0, 0, time.UTC)
+	drillAndStorm = operation.List{{Drill: true}, {ID: operation.ID(inTheDrill.Add(time.Hour).UnixMilli())}}
+)
+
+func TestASitesDecisionOnAnActorAndAVictimOutlastsTheDrill(t *testing.T) {
+	actor, victim := call.Call{Seq: 1, Key: 1, Received: inTheDrill}, call.Call{Seq: 2, Key: 2, Received: inTheDrill, Plight: plight.Plight{Signs: plight.NoDrill}}
+	outlasts := func(first call.Call) bool {
+		d := &call.Decision{Effect: call.Effect{Key: 9, At: inTheDrill, Site: "p1"}}
+		d.Head = call.QuoteOf("p1", first)
+		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: actor.Key})
+		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: victim.Key})
+		_, isKept := SieveFor(drillAndStorm, 0)(Item{Decision: d})
+		return isKept
+	}
+	if !outlasts(victim) {
+		t.Fatal("it is dropped although it quotes the victim")
+	}
+	var wrong error
+	if !outlasts(actor) {
+		wrong = errors.New("the victim's row loses its team")
+	}
+	knownbug.Always(t, "drill-drops-a-mixed-decision", wrong)
+}
+
+func TestAnActorsCallThatIsHeldForTheMirrorEndsWithTheDrill(t *testing.T) {
+	reachesTheStorm := func(seq uint64) bool {
+		e := &call.Entry{Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Calls: []call.Call{{Seq: seq, Received: inTheDrill}}}}}}
+		return len(WithoutEndedDrills(e, drillAndStorm, func(string) bool { return false }).Deliveries[0].Calls) > 0
+	}
+	if reachesTheStorm(1) {
+		t.Fatal("one that has its seq reaches the storm")
+	}
+	var wrong error
+	if reachesTheStorm(0) {
+		wrong = errors.New("the storm takes it for real")
+	}
+	knownbug.Always(t, "held-actor-passes-for-real", wrong)
+}
