@@ -23,6 +23,7 @@
 //
 // A listed name with no sort of place in it may be a person's (personal.go). It is no place after a title or a relative, or beside
 // "family". It outweighs a good pin, or places a plea for one person away from its sender, only where the text gives it as a place.
+// "To Garza" does so if the plea is for another, such as "my dad". If the name may be either, a pin at the cloudlet places nothing.
 //
 // A far pin stays (afar.go) if its sender pleads for themselves or says "here in Garza", or if the name may be a chain store's or
 // a long road's. A fire's pin stays unless three senders in the listed town report it too.

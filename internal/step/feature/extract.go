@@ -144,10 +144,11 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if f.Danger || rep.NoDanger {
 		f.PleaChance = 0
 	}
+	mayBeAway := false
 	if r.LivesAtStake(&f) {
 		f.People = r.withSex(r.peopleAtStake(&f, inText), inText)
 		f.Plight = r.readPlight(&f, inText)
-		r.dropDoubtfulTowns(&f, where, rep.Relayed)
+		mayBeAway = r.dropDoubtfulTowns(&f, where, rep.Relayed)
 	}
 	if f.Stance == Happening {
 		f.Terms = r.termsOfReport(f.Kinds)
@@ -155,6 +156,9 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	}
 	f.Phrases = r.readPhrases(rep, told, inText, f.Stance)
 	r.locate(&f, rep, where, written)
+	if mayBeAway && f.Source == Site {
+		f = f.Unpinned()
+	}
 	f.Relayed, f.InTown = rep.Relayed && f.Source == Nowhere, f.Source == Pin && r.wordsAsTown(&f, inText)
 	f.setHousesApart()
 	f.placeEnding()

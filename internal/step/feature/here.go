@@ -45,14 +45,20 @@ func (r *reading) saysHere(f *Features) (says certainty) {
 	return says
 }
 
-// isShelterInPeril reports whether token i is "the shelter", in a clause that tells of a fire or a leak in it.
-// Its sender is there. People only go to it, or come from it, with other words before it.
+// isShelterInPeril reports whether token i is "the shelter", and a fire or a leak is told of it with only words such as "is" or "in" between.
+// Its sender is there. With other words, people go to it, come from it, or hear there of a fire elsewhere.
 func (r *reading) isShelterInPeril(f *Features, i int) bool {
 	from := r.clauseStart(i)
 	lead, perils := r.leadOf(hit{from: i}, from), r.sorts.fire|r.sorts.leaks
 	isThere := lead < from || slices.Contains(within, r.tokens[lead].own.text) && !r.anyPerson(from, lead)
+	saysMore := func(t token) bool {
+		text := t.own.text
+		return t.own.cue&(cueVerb|cuePast|cueStill|cueNow|cueHave) == 0 && text != "caught" && !slices.Contains(within, text) && !slices.Contains(determiners, text)
+	}
 	tellsOfIt := func(m mention) bool {
-		return m.words&perils != 0 && r.clauseStart(m.from) == from && !r.anyCue(min(m.from, i), max(m.from, i), cueAnd|cueBut)
+		first := min(m.to, i+1)
+		isFromElsewhere := r.after(m.to-1).own.text == "from"
+		return m.words&perils != 0 && r.clauseStart(m.from) == from && !isFromElsewhere && !slices.ContainsFunc(r.tokens[first:max(first, m.from, i)], saysMore)
 	}
 	return r.tokens[i].as.key == "shelter" && lead == i-2 && isThere && perils.Has(f.Kind) && slices.ContainsFunc(r.mentions, tellsOfIt)
 }

@@ -32,11 +32,13 @@ func (r *reading) mayBePerson(c candidate) bool {
 	return true
 }
 
+// owns is true of "Joe's".
+func owns(t token) bool { return strings.HasSuffix(t.raw, "'s") || strings.HasSuffix(t.raw, "’s") }
+
 // namesPerson reports whether a run that may be somebody's name, with no word of place before it, is
 // one. That of a missing person is kept, since it is all that the reports of them share.
 func (r *reading) namesPerson(c candidate) bool {
 	before := r.before(c.from)
-	owns := func(t token) bool { return strings.HasSuffix(t.raw, "'s") || strings.HasSuffix(t.raw, "’s") }
 	switch {
 	case c.to > r.inBox, r.tokens[c.from].tag, slices.ContainsFunc(r.tokens[c.from:c.to-1], owns): // "my uncle Joe's Diner"
 		return false

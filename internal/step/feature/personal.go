@@ -5,11 +5,12 @@ import (
 	"strings"
 )
 
-// Many towns are called as people are. So a listed name without a sort of place in it is held to three rules:
+// Many towns are called as people are. So a listed name without a sort of place in it is held to four rules:
 //
 //   - It is no place where the words around it show a person.
 //   - It places a plea for one person, away from its sender, only if the text gives it as a place.
 //   - It outweighs a good pin only if the text gives it as a place.
+//   - If it may be either, a pin at the cloudlet does not place the plea, since that shows only where the sender is.
 
 //nolint:misspell // Spanish
 var (
@@ -18,6 +19,8 @@ var (
 	shortTitles = strings.Fields("mr mrs ms mx dr rev sr sra srta dra mme")
 	// familyWords stand beside a last name: "the Ruiz family", "la familia Ruiz".
 	familyWords = strings.Fields("family familia")
+	// childWords follow a last name, as relatives do: "the Ruiz girl".
+	childWords = strings.Fields("girl girls boy boys baby kid kids child children twins")
 	// companyWords come before one who is to be helped, or is with somebody.
 	companyWords = strings.Fields("for with and para con y")
 )
@@ -89,11 +92,26 @@ func (r *reading) isPersonsName(h hit) bool {
 	return r.isCalledSo(c) || r.isReferredTo(c) || !r.isAfterPlaceWord(c) && (r.isIntroduced(c) || r.isVictim(c))
 }
 
-// isCalledSo reports whether a run is a person's name wherever it stands: "near Mrs. Ruiz", "the Ruiz family", "my son, Luis, is".
+// isCalledSo reports whether a run is a person's name wherever it stands: "near Mrs. Ruiz", "the Ruiz family", "Luis's mother",
+// "my son, Luis, is". "The Garza Family Clinic" is none, and "my son, Garza, 12 Oak St" may be none.
 func (r *reading) isCalledSo(c candidate) bool {
-	isApposed := c.from > 1 && c.to < r.inBox && r.tokens[c.from].gap == comma && r.tokens[c.to].gap == comma && r.isSomebodys(c.from-1)
-	isFamily := slices.Contains(familyWords, r.after(c.to-1).own.text) && r.before(c.from).own.text != "a" || r.before(c.from).own.text == "familia"
-	return r.followsTitle(c.from) || isApposed || isFamily
+	before, after := r.before(c.from).own.text, r.after(c.to-1)
+	if slices.Contains(familyWords, after.own.text) && r.after(c.to).proper {
+		return r.followsTitle(c.from)
+	}
+	isFamily := slices.Contains(familyWords, after.own.text) && before != "a" || before == "familia"
+	hasKin := (before == "the" || owns(r.tokens[c.to-1])) && (after.own.isRelative || slices.Contains(childWords, after.own.text))
+	return r.followsTitle(c.from) || isFamily || hasKin || r.isApposed(c) && !r.opensAddress(c.to)
+}
+
+// isApposed is true of "my son, Luis,".
+func (r *reading) isApposed(c candidate) bool {
+	return c.from > 1 && c.to < r.inBox && r.tokens[c.from].gap == comma && r.tokens[c.to].gap == comma && r.isSomebodys(c.from-1)
+}
+
+func (r *reading) opensAddress(i int) bool {
+	_, ok := r.addressAt(i)
+	return ok
 }
 
 // isSomebodys reports whether token i is the noun in "my son" or "our little boy".
@@ -111,7 +129,42 @@ func (r *reading) isSomebodys(i int) bool {
 func (r *reading) isGivenAsPlace(h hit) bool {
 	c := r.fullName(h)
 	return r.hasFacility(h.from, h.to) || h.from >= r.inBox || r.tokens[h.from].tag || r.inAddress(h) || r.isAfterPlaceWord(c) ||
-		r.before(c.from) == nobody && r.after(c.to-1) == nobody || r.hasGroundsTrouble(c) || r.isInPlacePhrase(c)
+		r.before(c.from) == nobody && r.after(c.to-1) == nobody && !r.isApposed(c) || r.hasGroundsTrouble(c) || r.isInPlacePhrase(c) ||
+		c.from == h.from && c.to == h.to && r.followsWay(c.from) && r.tellsOfAnother(c)
+}
+
+// followsWay is true of "to Garza", "from East Garza" and "manden un bote a Garza". It is not of "ayuden a Garza".
+func (r *reading) followsWay(i int) bool {
+	if r.before(i).class == modifier {
+		i--
+	}
+	way, clause := r.before(i).own.text, r.clauseStart(i)
+	if way == "a" {
+		return r.callsForHelp(clause, i) || r.anyWord(clause, i, journeys)
+	}
+	return slices.Contains(ways, way) && !slices.Contains(companyWords, way)
+}
+
+// tellsOfAnother reports whether the text says whom it is for, apart from a run: "to Garza, my dad is trapped".
+// It does not in "to Luis, my son," or "to Luis, he is my son".
+func (r *reading) tellsOfAnother(c candidate) bool {
+	const mostBetween = 2
+	for i := range r.tokens[:r.inBox] {
+		if i >= c.to && r.tokens[i].pronoun() == somebody {
+			return false
+		}
+		endsPhrase := r.after(i) == nobody || slices.Contains(subordinators, r.after(i).own.text)
+		explainsRun := i >= c.to && i-c.to <= mostBetween && r.tokens[c.to].gap == comma && endsPhrase
+		if !explainsRun && (r.isSomebodys(i) || r.person(i)&several != 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayAct reports whether a run stands where a person's name mostly does: "Luis is", "Luis's room".
+func (r *reading) mayAct(c candidate) bool {
+	return owns(r.tokens[c.to-1]) || r.after(c.to-1).own.cue&(cueVerb|cuePast|cueCannot) != 0
 }
 
 // isInPlacePhrase is true of "in downtown Garza", "Garza resident" and ", Garza LA".
@@ -119,7 +172,8 @@ func (r *reading) isInPlacePhrase(c candidate) bool {
 	const stateLetters = 2
 	before, after := r.before(c.from), r.after(c.to-1)
 	hasState := before == nobody && len(after.raw) == stateLetters && after.shape == caseless && r.tokens[c.from].shape == title
-	return before != nobody && before.own.person == 0 && r.followsIn(c.from-1) || after.own.person != 0 || hasState
+	isIn := before != nobody && before.own.person == 0 && r.followsIn(c.from-1) && (!r.mayAct(c) || r.anyPerson(r.clauseStart(c.from), c.from))
+	return !owns(r.tokens[c.to-1]) && (isIn || after.own.person != 0 && before.own.text != "the") || hasState
 }
 
 func (r *reading) isAfterPlaceWord(c candidate) bool {
@@ -142,12 +196,18 @@ func (f *Features) IsOfOnePerson() bool { return f.People&others != 0 && f.Peopl
 
 // dropDoubtfulTowns keeps a plea from being placed, away from its sender, by what may be the name of the one that it is for.
 // It leaves the town of a crowd or of the sender: "Garza families are trapped", "we are trapped, come to Garza".
-func (r *reading) dropDoubtfulTowns(f *Features, where Where, isRelayed bool) {
+// It reports whether a name that it dropped may as well have been the town.
+func (r *reading) dropDoubtfulTowns(f *Features, where Where, isRelayed bool) (mayBeAway bool) {
 	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool {
 		c := r.fullName(h)
 		before := r.before(c.from).own.text
-		mayBeVictim := f.IsOfOnePerson() || slices.Contains(companyWords, before) || before == "to" && f.People == sender && !r.anyOwn(0, r.inBox)
+		isCompany := slices.Contains(companyWords, before)
+		tellsOfNobody := f.People == sender && !r.anyOwn(0, r.inBox)
+		mayBeVictim := f.IsOfOnePerson() || isCompany || r.isApposed(c) || tellsOfNobody && (before == "to" || before != "" && r.mayAct(c))
 		isSendersTown := where.Site != nil && !isRelayed && where.Site.Distance(r.gazetteer.At(h.place)) <= int64(coarser*r.gazetteer.extent(h.place))
-		return mayBeVictim && !isSendersTown && !r.isGivenAsPlace(h)
+		isDoubtful := mayBeVictim && !isSendersTown && !r.isGivenAsPlace(h)
+		mayBeAway = mayBeAway || isDoubtful && !isCompany && !r.mayAct(c)
+		return isDoubtful
 	})
+	return mayBeAway
 }

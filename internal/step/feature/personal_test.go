@@ -75,26 +75,62 @@ func TestATitleIsNoName(t *testing.T) {
 	})
 }
 
+func TestAPleaForSomebodyByNameStaysAtItsShelter(t *testing.T) {
+	e, _ := namesakeReader()
+	for _, text := range []string{
+		"The Clinton girl is not breathing", "The Clinton kids are trapped on the roof", "Clinton's mother is having a heart attack",
+		"Trapped in car Clinton is bleeding badly", "Water is in poor Clinton's room and he is trapped", "My son, Clinton, 5 years old, is not breathing",
+	} {
+		if f := e.Extract(pinned(say(text), shelter, 15), &shelter); f.Place != shelter {
+			t.Errorf("%q is put %d m from its pin", text, f.Place.Distance(shelter))
+		}
+	}
+}
+
+//nolint:misspell // Spanish
+func TestWhatMayBeATownOrAPersonPutsAPleaNeitherThereNorAtTheShelter(t *testing.T) {
+	e, _ := namesakeReader()
+	for _, text := range []string{
+		"Need rescue for my mother, Eunice, 412 Oak Street", "Send a boat to Eunice, she is trapped on the roof", "Send help to Eunice, my mother, who is trapped",
+		"Send help to Eunice, she is my mother and is trapped", "Ayuden a Eunice, mi madre está atrapada", "The Eunice man is trapped on his roof",
+	} {
+		if f := e.Extract(pinned(say(text), shelter, 15), &shelter); f.Source != Nowhere {
+			t.Errorf("%q is put %d m from the shelter", text, f.Place.Distance(shelter))
+		}
+	}
+}
+
 func TestATownStillPlacesAPlea(t *testing.T) {
 	e, towns := namesakeReader()
 	for text, beatsAPin := range map[string]bool{
-		"Mr. Clinton is trapped in Eunice":              true,
-		"My son in Eunice is trapped on his roof":       true,
-		"My aunt is trapped near Eunice":                true,
-		"My mother is trapped, Eunice":                  true,
-		"My mother is trapped at 12 Oak St Eunice":      true,
-		"Eunice is flooded and my dad is on the roof":   true,
-		"Mi tía de Eunice está atrapada en el techo":    false,
-		"Send boats to Eunice, people are on the roofs": false,
-		"My dad is trapped in downtown Eunice":          false,
-		"My dad is trapped in his Eunice home":          false,
-		"My dad is trapped on the roof, Eunice LA":      false,
-		"Eunice resident trapped in an attic":           false,
-		"Eunice families are trapped":                   false,
-		"Tree down on Oak Dr. Eunice has no power":      false,
+		"Mr. Clinton is trapped in Eunice":                             true,
+		"My son in Eunice is trapped on his roof":                      true,
+		"My aunt is trapped near Eunice":                               true,
+		"My mother is trapped, Eunice":                                 true,
+		"My mother is trapped at 12 Oak St Eunice":                     true,
+		"Eunice is flooded and my dad is on the roof":                  true,
+		"Mi tía de Eunice está atrapada en el techo":                   false,
+		"Send boats to Eunice, people are on the roofs":                false,
+		"My dad is trapped in downtown Eunice":                         false,
+		"My dad is trapped in his Eunice home":                         false,
+		"My dad is trapped on the roof, Eunice LA":                     false,
+		"Eunice resident trapped in an attic":                          false,
+		"Eunice families are trapped":                                  false,
+		"Please send a boat to Eunice, my dad is trapped in his attic": true,
+		"My parents are trapped, send a boat to Eunice":                true,
+		"Manden un bote a Eunice, mi madre está atrapada":              true,
+		"Please go to Eunice my grandma is trapped on her roof":        false,
+		"Send a boat to East Eunice for my dad, who is trapped":        false,
+		"My father lives in East Eunice and is trapped in his attic":   false,
+		"Elderly man in downtown Eunice is trapped":                    false,
+		"My dad is trapped at the Eunice Family Dollar":                false,
+		"Tree down on Oak Dr. Eunice has no power":                     false,
 	} {
 		if f := e.Extract(say(text), &shelter); f.Place != towns["Eunice"] {
 			t.Errorf("%q is not put in Eunice", text)
+		}
+		if f := e.Extract(pinned(say(text), shelter, 15), &shelter); f.Place != towns["Eunice"] {
+			t.Errorf("%q stays at its sender's shelter", text)
 		}
 		if f := e.Extract(pinned(say(text), shelter.Move(-900, 1500), 15), &shelter); beatsAPin && f.Place != towns["Eunice"] {
 			t.Errorf("%q stays at its sender's pin", text)

@@ -285,15 +285,19 @@ func (r *reading) leadOf(h hit, clause int) int {
 	return lead
 }
 
-// bearingOfWay reads a place that follows one of the ways, at token way.
-func (r *reading) bearingOfWay(clause, way int) bearing {
-	before, from := r.before(way), slices.Contains([]string{"from", "desde", "for"}, r.tokens[way].own.text)
-	sent := r.anyWord(clause, way, summons) || slices.ContainsFunc(r.lastWords(clause, way), func(t token) bool {
+// callsForHelp reports whether some tokens ask that help come or be sent.
+func (r *reading) callsForHelp(from, to int) bool {
+	return r.anyWord(from, to, summons) || slices.ContainsFunc(r.lastWords(from, to), func(t token) bool {
 		symbol, _ := t.own.group()
 		return symbol == "send"
 	})
+}
+
+// bearingOfWay reads a place that follows one of the ways, at token way.
+func (r *reading) bearingOfWay(clause, way int) bearing {
+	before, from := r.before(way), slices.Contains([]string{"from", "desde", "for"}, r.tokens[way].own.text)
 	switch {
-	case slices.Contains(nearWays, before.own.text), sent, before.own.class == facility:
+	case slices.Contains(nearWays, before.own.text), r.callsForHelp(clause, way), before.own.class == facility:
 		return unmarked
 	case r.anyWord(clause, way+1, journeys), from && r.anyCue(clause, way, cueNeed):
 		return errand
