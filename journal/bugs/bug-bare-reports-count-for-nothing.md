@@ -19,8 +19,11 @@ It needs no new field: it is an entry with no names, a small disc and a `NearKm`
 
 **Tests that held the bug in place.** Four of `learn`'s scenarios required that 20 to 30 bare reports of one kind match no event, and one case required that 65 of them leave their town's only fire. All such reports of one kind must now count for one event,
 which has their kind, and is a true event or a nameless, rough one at their cloudlet. The first version only allowed that, and a model reviewer had it tightened.
+For three of the four that was wrong: they are crowds with seven troubles, and an older test in `test` rightly forbids their rows. They again require no match, but for 20 reports of a flood beside the town's one flood.
 
 **What stays.** Bare reports have no guard, so those that come after an epoch's last `Learn` get their row an epoch later. They stay uncounted where they are under a quarter of their kind's reports at the cloudlet and no one event fits,
 or are fewer than its reports of other towns' events. [The scores](../hard-rules-after-learning.md) say why.
 
 **A second fire in the town** would be the one event that fits, and would take the shelter's. So a fire or a leak "in the shelter" is now read as at the cloudlet (`TestAFireInTheShelterIsNoPartOfTheTownsOtherFire`).
+
+This fix [caused other bugs](bug-bare-reports-go-elsewhere.md).

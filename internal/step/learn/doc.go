@@ -34,8 +34,11 @@
 //     joined by a name that is no landmark's or address, such as a chain store's.
 //   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters
 //     of that kind's placed reports there. If there is none, they make an event at the cloudlet, good to 2 km. They do not if they are
-//     under a quarter of that kind's reports there, or fewer than those of other towns' events. The trapped and the hurt
-//     join no other place's event so.
+//     under a quarter of that kind's reports there, or fewer than those of other towns' events, or if three other kinds there
+//     each have half as many, as at a shelter. The trapped and the hurt
+//     join no other place's event so. An event over 5 km off takes no more than it has placed reports there, and closed reports
+//     draw none. The event at the cloudlet has no position if a sixth as many there, and three, tell of other towns' events.
+//     It gets no ID or owner from an event that was placed elsewhere.
 //
 // A pin whose error is over twice `scene_m` is coarse.
 //
@@ -124,7 +127,7 @@
 // Every merge and split is announced, but fading is not. A few reports also change events whenever the catalog changes, and each
 // ranking counts them exactly in `moved`.
 //
-// Reports that go to an event over 2 km off their own ground are announced only as a move, which hands down no owner or ticket.
+// Where reports go to an event over 2 km off their own ground, that split has a note, and hands down no owner or ticket.
 //
 // A move that takes a quarter of one event, or makes up most of another, is also announced as a `split`, which ends no ID. For an
 // unranked event the quarter is only estimated, and a move of most of the reports that it was ranked with is announced too. With

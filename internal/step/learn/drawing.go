@@ -17,7 +17,7 @@ func (s *sample) roughPlace(g *group) *catalog.Disc {
 		// Phones that share one mast's fix do not make it any better.
 		return &catalog.Disc{Centre: measure(fixes).centre, RadiusM: errorM / geo.Sqrt(int64(len(piles(fixes))))}
 	}
-	if crowd := g.atSite(); crowd != nil {
+	if crowd := g.atSite(); crowd != nil && !crowd.mayHaveFled {
 		return &catalog.Disc{Centre: crowd.site, RadiusM: siteErrorM}
 	}
 	if g.top != nil {

@@ -70,7 +70,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 }
 
 // misplaces reports whether e's shape is known to be wrong, although g has no pins to correct it: it was drawn from pins
-// that were hearsay or have been taken back, or it is a listed place that new rules or g's reports put elsewhere.
+// that were hearsay or have been taken back, or at a cloudlet that proves to have evacuees, or it is a listed place that new rules or g's reports put elsewhere.
 func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
 	if len(g.pins) > 0 || len(e.Shape) == 0 || slices.Equal(e.Shape, fresh.Shape) {
 		return false
@@ -81,7 +81,8 @@ func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
 	deserted := g.certain() && !g.heardIn(e.Shape) && !slices.ContainsFunc(g.others, func(it *item) bool { return it.liesIn(e.Shape) })
 	// Reports that give only the town around a listed building do not move its event.
 	relisted := wasListed && listed != nil && (e.Stale || deserted && !e.Shape[0].Holds(listed.Place, 3*int64(listed.PrecisionM)))
-	return hearsay || relisted || deserted && s.placeTakenBack(e, g)
+	fled := g.atSite() != nil && g.atSite().mayHaveFled && e.ErrorM == siteErrorM
+	return hearsay || relisted || fled || deserted && s.placeTakenBack(e, g)
 }
 
 // updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.

@@ -54,6 +54,8 @@ func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
 	switch {
 	case len(e.Shape) == 0:
 		return false
+	case g.atSite() != nil:
+		return g.atSite().isOffGround(e)
 	case len(g.pins) == 0:
 		return ground != nil && s.isOnlyFromAfar(*ground, g)
 	case e.Placers > 1 && !catalog.Outline(e.Shape).Holds(*at, widestNeighbourhoodM/2):

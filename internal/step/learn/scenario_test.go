@@ -295,11 +295,12 @@ var mustStayApart = []scenario{
 		{event: "a", n: 80, text: "flooding in Heron Flats", at: at(0, 0), scatterM: 450}, {event: "b", n: 15, text: "fire in Heron Flats", at: at(100, 0), scatterM: 30},
 	}},
 	{name: "a shelter", places: gazette, crowds: []crowd{
-		{event: bare, n: 100, text: troubles}, {event: bare, n: 100, text: troubles, at: shelter, scatterM: 15}, {event: "a", n: 1, text: "Pelican Bridge is down", site: at(8000, 0)},
+		{n: 100, text: troubles}, {n: 100, text: troubles, at: shelter, scatterM: 15}, {event: "a", n: 1, text: "Pelican Bridge is down", site: at(8000, 0)},
 	}},
-	{name: "a placeholder", crowds: []crowd{bridge, {event: bare, n: 140, text: troubles, at: at(3000, 3000)}}},
+	{name: "a placeholder", crowds: []crowd{bridge, {n: 140, text: troubles, at: at(3000, 3000)}}},
 	{name: "a placeholder beside an event", crowds: []crowd{
-		{event: "a", n: 30, text: "flooding", at: at(0, 0), scatterM: 40}, {event: bare, n: 140, text: troubles, at: at(60, 0)},
+		{event: "a", n: 30, text: "flooding", at: at(0, 0), scatterM: 40}, {event: bare, n: 20, text: "house flooded", at: at(60, 0)},
+		{n: 120, text: strings.Replace(troubles, "house flooded|", "", 1), at: at(60, 0)},
 	}},
 	{name: "a common word", crowds: []crowd{bridge, {event: bare, n: 60, text: "roof gone, abuelita scared|house flooded, abuelita scared"}}},
 	{name: "a town's name", places: gazette, crowds: []crowd{

@@ -17,6 +17,8 @@ const (
 	manyBare = 8
 	// Any event has up to about one bare report in usualBare. No more than that are no sign of another event.
 	usualBare = 4
+	// manyTroubles is how many kinds, about as common as each other, show a shelter whose people tell of the homes that they left.
+	manyTroubles = 4
 	// siteErrorM is how far from a cloudlet the trouble of those who write at it is likely to be.
 	siteErrorM = 2000
 	// oneSiteM is how near two cloudlets stand that matching cannot tell apart.
@@ -32,6 +34,17 @@ type kindAtSite struct {
 type siteCrowd struct {
 	kindAtSite
 	items []*item
+	// bare counts those that give no place.
+	bare int
+	// marginM is how far from the cloudlet an event's ground may end, and still be the crowd's own.
+	marginM int64
+	// mayHaveFled is true if many of them tell of other towns. The bare ones may then do so too.
+	mayHaveFled bool
+}
+
+// isOffGround reports whether e has been placed, and not at c's cloudlet. Bare reports alone then do not show that it goes on.
+func (c *siteCrowd) isOffGround(e *catalog.Event) bool {
+	return len(e.Shape) > 0 && !slices.ContainsFunc(e.Shape, func(d catalog.Disc) bool { return d.Holds(c.site, c.marginM+e.ErrorM) })
 }
 
 // isBare reports whether it says no more of its place than its cloudlet does.
@@ -57,19 +70,27 @@ func (s *sample) placeBare(afar map[kindAtSite]int) {
 	sited := filter(s.items, func(it *item) bool { return it.Site != nil && it.Kind != 0 && !s.kinds.Of(it.Kind).Person() })
 	crowds := partition(sited, func(it *item) kindAtSite { return kindAtSite{it.Kind, *it.Site} })
 	sortDown(crowds, massOf)
+	told := map[geo.Point][]int{}
+	for _, items := range crowds {
+		told[*items[0].Site] = append(told[*items[0].Site], count(items, func(it *item) bool { return it.loose() && s.isBare(it) }))
+	}
 	var founded []*group
 	for _, items := range crowds {
 		bare := filter(items, func(it *item) bool { return s.isBare(it) && (it.loose() || it.pinned || len(it.Phrases) == 0) })
 		if reporters, _ := votes(filter(bare, func(it *item) bool { return !it.Guessed })); reporters < manyBare || !slices.ContainsFunc(bare, (*item).loose) {
 			continue
 		}
-		crowd := &siteCrowd{kindAtSite{items[0].Kind, *items[0].Site}, items}
+		crowd := &siteCrowd{kindAtSite: kindAtSite{items[0].Kind, *items[0].Site}, items: items, bare: len(bare), marginM: s.sceneM}
+		if s.kinds.Of(crowd.kind).Spreads() {
+			crowd.marginM = siteErrorM
+		}
+		crowd.mayHaveFled = afar[crowd.kindAtSite] >= solidPins && heavyPart*afar[crowd.kindAtSite] >= len(bare)
 		g, loose := s.talkOf(crowd, talkPercent, s.talkItems(crowd.kind)), filter(bare, (*item).loose)
 		isBeside := func(g *group) bool { return g.kind == crowd.kind && g.atSite().site.Distance(crowd.site) < oneSiteM }
 		switch i := slices.IndexFunc(founded, isBeside); {
 		case g != nil:
 			g.addBare(loose)
-		case usualBare*len(bare) < len(items), len(bare) < afar[crowd.kindAtSite]:
+		case usualBare*len(bare) < len(items), len(bare) < afar[crowd.kindAtSite], isOneKindOfMany(len(loose), told[crowd.site]):
 			continue
 		case i >= 0:
 			founded[i].addBare(loose)
@@ -87,6 +108,11 @@ func (s *sample) placeBare(afar map[kindAtSite]int) {
 	s.groups = append(s.groups, founded...)
 }
 
+// isOneKindOfMany reports whether a kind with n bare reports fails to stand out, given each kind's at its cloudlet.
+func isOneKindOfMany(n int, told []int) bool {
+	return len(slices.DeleteFunc(slices.Clone(told), func(other int) bool { return 2*other < n })) >= manyTroubles
+}
+
 // toldFromAfar counts the reports at each cloudlet that are of events in other towns. Evacuees tell of those in bare words too.
 func toldFromAfar(items []*item) map[kindAtSite]int {
 	told := map[kindAtSite]int{}
@@ -101,9 +127,10 @@ func toldFromAfar(items []*item) map[kindAtSite]int {
 
 // talkOf returns the group that fits a crowd's bare reports, or nil. That is one at the cloudlet itself with over a quarter of the
 // crowd's placed reports, or else one in its town with so many in a hundred. Unless its kind covers ground, that must have the fewest given.
+// One in a next town takes no more than it has there. Reports that a ruling has closed draw none to their event.
 func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 	placed := filter(crowd.items, func(it *item) bool {
-		return !isBySite(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
+		return !isBySite(it) && !isClosed(it) && (!it.loose() || !s.facilities.Vague(&it.Features, s.sceneM))
 	})
 	if s.kinds.Of(crowd.kind).Spreads() {
 		fewest = solidPins
@@ -114,11 +141,16 @@ func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 		case len(g.pins) > 0 && *at == crowd.site && 100*len(own) > (100-talkPercent)*len(placed):
 			return g
 		case s.ofPeople(crowd.kind): // Those who are trapped or hurt, and give no place, are each at their own.
-		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM:
+		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM &&
+			(len(own) >= crowd.bare || g.isInTownAt(crowd.site)):
 			talk = g
 		}
 	}
 	return talk
+}
+
+func isClosed(it *item) bool {
+	return slices.ContainsFunc(it.Held, func(h catalog.Held) bool { return h.Closed })
 }
 
 // isOtherThanSite reports whether g is at a cloudlet, and other has too few of its kind's reports there to keep the bare ones.

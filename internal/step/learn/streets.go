@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
 )
 
@@ -18,10 +19,10 @@ func (s *sample) keepStreetsAtHome() {
 		}
 		g.others = slices.DeleteFunc(g.others, func(it *item) bool {
 			sent := cmp.Or(it.asSent, it.Evidence)
-			if sent.Site == nil || !s.facilities.OnlyStreets(&sent.Features) || g.isInTownOf(sent) {
+			if sent.Site == nil || !s.facilities.OnlyStreets(&sent.Features) || g.isInTownAt(*sent.Site) {
 				return false
 			}
-			home := slices.IndexFunc(grounds, func(h *group) bool { return h.kind == g.kind && h.isInTownOf(sent) })
+			home := slices.IndexFunc(grounds, func(h *group) bool { return h.kind == g.kind && h.isInTownAt(*sent.Site) })
 			if home >= 0 {
 				it.Evidence, it.asSent, g.mass = sent, nil, g.mass-it.mass()
 				grounds[home].addOther(it)
@@ -31,7 +32,10 @@ func (s *sample) keepStreetsAtHome() {
 	}
 }
 
-// isInTownOf reports whether g, which has pins, lies at or near a report's cloudlet.
-func (g *group) isInTownOf(e *Evidence) bool {
-	return g.extent().centre.Distance(*e.Site) <= g.extent().spreadM+catalog.OwnStreetsM
+// isInTownAt reports whether g, which has whereabouts, lies at or near a cloudlet.
+func (g *group) isInTownAt(site geo.Point) bool {
+	if len(g.pins) == 0 {
+		return g.whereabouts().Distance(site) <= catalog.OwnStreetsM
+	}
+	return g.extent().centre.Distance(site) <= g.extent().spreadM+catalog.OwnStreetsM
 }

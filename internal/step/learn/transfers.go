@@ -220,10 +220,11 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 	// Reports that an event had only by an alias were never all there is to it.
 	own := count(t.items, func(it *item) bool { return !it.goesBy(t.from.foreign) })
 	takesAll := 3*kept < own && 3*own >= 2*len(t.from.counted)
-	isAfar := t.from.isPlaced() && liesAfar(t.to.next, *t.from.Height.Ground)
+	isToSite := t.to.heir != nil && t.to.heir.atSite() != nil && t.to.heir.atSite().isOffGround(&t.from.Event)
+	isAfar := isToSite || t.from.isPlaced() && liesAfar(t.to.next, *t.from.Height.Ground)
 	switch {
 	case from == to, d.ruledApart(from, to) && d.isTold(t), isAfar && !t.to.live && d.isTold(t):
-	case isAfar && (!takesAll || !t.to.live || t.to.isPlaced()):
+	case isToSite, isAfar && (!takesAll || !t.to.live || t.to.isPlaced()):
 		t.to.Published = t.to.Published || d.known(&t.from.Event)
 		d.announce(ranking.Change{Type: ranking.Split, Note: MovedNote}, []catalog.ID{from}, []catalog.ID{from, to})
 	case t.to.live && !t.to.merged && !t.from.merged && takesAll && !d.ruledApart(from, to):
