@@ -56,11 +56,21 @@ The state's peak was scored once, just before the last two changes, and was leve
 
 ## What is left
 
-- `wide/id_turns_into_another_event` still fails with `SEED=13764`: two of 34 heavy IDs go from an outage at a grocery to looting there. The rule against a change of trouble spares a kind that the entry already lists as a main one, which is the likely way through.
-- A model tester then found faults of these rules. Two were mended: bare pleas joined a town's one rescue, and "in downtown Garza" or "Garza resident" lost the town. These were not:
-  - "Send a boat to Garza, my dad is trapped" is unplaced, or at its sender's pin.
-  - An ended fire can live on a later fire's bare reports.
-  - Evacuees' "our house is flooded" makes a row in their dry host town.
-  - "The shelter is on fire" makes a second fire at the cloudlet, if the shelter that others pin is another.
-  - A bridge that only evacuees still tell of loses its ID and its place.
+- `wide/id_turns_into_another_event` still fails with `SEED=13764`: two of 34 heavy IDs go from an outage at a grocery to looting there. The rule against a change of trouble spares a kind that the entry already lists as a main one, which is the likely way through. The mark is `id-turns-into-another-trouble`.
 - The generator does not yet make these stories.
+
+## What the rules broke
+
+A model tester then found twelve faults in the rules. Most are mended: see [pleas' towns](bugs/bug-plea-loses-its-town.md) and [bare reports](bugs/bug-bare-reports-go-elsewhere.md).
+Five stay, each with a marked test in `test/events/open_rules_test.go`. For each, the choice was to undo its rule or keep it, and the older bug was the worse. No mend of these five was built.
+
+| Mark | What goes wrong | Why the rule stays |
+|---|---|---|
+| `later-fire-counts-for-the-last` | While a fire's pins are in the window, a later fire's bare reports count for it | A gap in the pins is no proof that it has ended, and `TestMoreReportsOfAnEventNeverLowerItsScore` requires such reports to join. Without the rule they count for nothing |
+| `far-shelter-burns-twice` | "The shelter is on fire" makes a second row at the cloudlet, if the shelter that others pin is elsewhere | Without it, a fire in the cloudlet's own shelter hides in the town's other fire. The hub cannot tell that the pinned reports say "shelter" too |
+| `evacuees-bridge-loses-its-id` | A bridge that only evacuees still tell of gets a new ID, with no place or owner | The same reports come from a namesake's witnesses, whose fire was drawn 39 km off with an engine that nobody had sent |
+| `one-child-in-many-rows` | People who pin their own homes, and tell of one child at a chain store, get a row each | Without it, households in danger that name one chain share a row, and all but one are hidden. The features do not say whether it is "my child" or "a child" |
+| `one-crash-in-several-rows` | A tanker's crash, leak and fire at one spot are three rows | Without it, a second heavy trouble at a building has no row |
+
+The mends were scored against the commit before them, on the four seeds above for the twelve small worlds, and on 77101 for `flat` and the lull. The figures in the tables above did not move, but for `evacuated`'s worst seed, 77103.
+That gained 0.33 events and 0.8 points of F1, and lost its four far rows. The peaks and the daily load were not scored again, and no step was timed.
