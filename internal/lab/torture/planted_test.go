@@ -162,7 +162,7 @@ var plants = []plant{
 	},
 	{
 		name: "a crew closes a call that no commander has read", file: "hub/calls/decide.go",
-		edits:  [][2]string{{"isDisputed || x.isUnread(r) {\n\t\t\tstate = ", "isDisputed {\n\t\t\tstate = "}},
+		edits:  [][2]string{{"if d.Report == call.Rescued && x.needsCommander(r) {", "if _, isDisputed := x.dispute(r); d.Report == call.Rescued && isDisputed {"}},
 		faults: []string{"crew"}, breaks: history.Called,
 	},
 	{

@@ -1,0 +1,24 @@
+package alarm
+
+import (
+	"errors"
+	"testing"
+
+	"crest/internal/base/knownbug"
+)
+
+func TestAnUnlistedTownAfterHerAddressGivesACallerNoSecondRow(t *testing.T) {
+	var wrong error
+	if rows := newBoard(newBench(t)).saveEach(texts("We are trapped at 12 Oak Street"), texts("Still trapped at 12 Oak Street Pellam")); len(rows) != 1 {
+		wrong = errors.New("the rows are " + summary(rows))
+	}
+	knownbug.Always(t, "word-beside-an-address-parts-it", wrong)
+}
+
+func TestAHouseNumberWithAStrokeIsNearItsNeighbour(t *testing.T) {
+	var wrong error
+	if _, scenes := newSceneBoard(t).plead(pleasFor[0]("12 Elm Street"), pleasFor[0]("12/B Elm Street")); len(scenes[1].Nearby) == 0 {
+		wrong = errors.New("no scene is near 12/B")
+	}
+	knownbug.Always(t, "stroke-hides-a-house-number", wrong)
+}
