@@ -79,3 +79,10 @@ In the one whose logs were read, the leader took 1 to 4 s for each step of a 1 s
 The fourth failure had two flags. `called` was [a real loss](bugs/bug-grave-call-leaves-its-words.md). `counted` was the judge's fault: after a restore it wanted an event announced as late in a missed epoch, though the last ranking before that epoch had shown it. The judge took the epoch just before for the neighbour, even if that had no ranking yet. It now takes the nearest one that had, within the window, as the product does.
 
 `TestAPatchGoesOnWhereAKilledCloudletLeftIt` passed about 15 times after the patch was made quicker, some of them on a starved machine. It failed once, because its source was edited between the test's two builds.
+
+## A crowd that was learnt too early
+
+`TestACrowdAndAFloodBuryNoHousehold` failed in CI because 200 of a crowd's 300 calls had travelled one by one. Eight runs side by side all failed, so I took it for a regression, and a bisection blamed a change to the search.
+Both were wrong: runs that start together share their phase in the epoch. Started 0.17 s apart, one of twelve failed on the commit before any of those changes.
+
+A print showed the cause. The learning cut had fallen among the first 20 reports, so the catalog's event had under ten reporters and was no crowd's. The other 280 came before the next learning. The product is right to send those singly. The test now waits one more ranking before it sends them, and its limits and reports are the same.
