@@ -33,6 +33,9 @@ func TestCallsThatWaitAreCountedWhileTheLedgerHangs(t *testing.T) {
 		for _, waiting := r.Counts(); waiting["p1"] != calls; _, waiting = r.Counts() {
 			time.Sleep(time.Millisecond)
 		}
+		if r.HasMoreAt("p1") != (calls > 0) || r.HasMoreAt("p2") {
+			t.Errorf("with %d waiting at p1, the register is wrong about who has more", calls)
+		}
 	}
 }
 
