@@ -88,6 +88,11 @@ Another model, which wrote none of these, read the first reviewer's own changes,
 | Two tests of "Here" in `intake/answer_test.go` | Follow from the fix, which saves the tick. They now forbid a pin, which is what would send a crew to the station |
 | `importer.TestARowWithoutRoomForItsPhotoHoldsUpNoOther` | The same checks |
 | `outage.TestARetiredCloudletStillSendsTheCallsAndPossiblePleasThatWaitThere` | It gains a restart of each end, **but has become weaker.** Its backlog drains within the new grace of 15 s and an epoch, so it passes with `calls.HasMoreAt` always false. So does its earlier form, without the restarts, which also passes on the true code |
+| "Test when a retired cloudlet may have calls, and list the open bugs" | Closes most of that gap, with unit tests of `HasMoreAt` and `mayHaveCallsAt`. None shows that the hub joins the two, or that unfetched texts alone keep a link |
+| "Let the crowd's test wait until its event is learnt whole" | The same checks and limits, after two more rankings. **Its cause is only partly explained:** `ranked` already waited for an epoch that began after the 20 reports, and so for a later learning. The cloudlet's excerpt of the catalog may lag, which was not traced. Such a delay sends calls singly, and loses none |
+| The planted bug of a crew that closes an unread call | The same bug, in the code's new form |
+| Three scenarios of `learn`, at a shelter or a placeholder | Two are as at 21001be6 again. In the third, only the 20 reports of the nearby event's kind may count, and they must |
+| `feature.TestATownStillPlacesAPlea` | Stricter. Every old case stays |
 
 The tables of [the promises](../docs/promises.md) meant what they did at 21001be6. The other pages were compared with a list of that release's promises, by reading and by a search for their words. Few were tried against the code.
 
