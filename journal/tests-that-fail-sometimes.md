@@ -85,4 +85,8 @@ The fourth failure had two flags. `called` was [a real loss](bugs/bug-grave-call
 `TestACrowdAndAFloodBuryNoHousehold` failed in CI because 200 of a crowd's 300 calls had travelled one by one. Eight runs side by side all failed, so I took it for a regression, and a bisection blamed a change to the search.
 Both were wrong: runs that start together share their phase in the epoch. Started 0.17 s apart, one of twelve failed on the commit before any of those changes.
 
-A print showed the cause. The learning cut had fallen among the first 20 reports, so the catalog's event had under ten reporters and was no crowd's. The other 280 came before the next learning. The product is right to send those singly. The test now waits one more ranking before it sends them, and its limits and reports are the same.
+A print showed that the cloudlet's catalog gave the event the weight of two or three reporters, which is no crowd's. So a learning cut had fallen among the first 20 reports, and the other 280 rightly travelled singly.
+
+A second reader objected that the test had already waited past a later learning. That is true, and **why that one left the weight as it was is not traced.** With the cut placed among the 20 on purpose, one run of twelve failed, and none of sixteen that waited two or more further rankings. A guess is that a learning on a busy machine goes without the slow cloudlet, and may then only add to an event. No call is lost either way.
+
+The test now saves the 20 in one batch, so that no learning sees only some, and waits two more rankings. Its limits and reports are the same.

@@ -156,8 +156,8 @@ func TestACloudletThatIsRolledBackOrEmptiedStillCalls(t *testing.T) {
 
 func TestACrowdAndAFloodBuryNoHousehold(t *testing.T) {
 	r := start(t, plan{slowKbps: 64, slowBudget: 12_000, epoch: "2s"})
-	r.tell(far, chapel, 20)
-	r.settled() // If its learning cut fell among them, this epoch's event is too light for a crowd's.
+	r.tellAtOnce(far, chapel, 20) // An event that is learnt from only the first few is too light for a crowd's.
+	r.settled()
 	event := r.ranked(chapel)[0]
 	r.tell(far, chapel, 280)
 	// In one batch, since on a slow disk the link carries single calls as fast as they are saved, and none waits.
