@@ -90,3 +90,5 @@ A print showed that the cloudlet's catalog gave the event the weight of two or t
 A second reader objected that the test had already waited past a later learning. That is true, and **why that one left the weight as it was is not traced.** With the cut placed among the 20 on purpose, one run of twelve failed, and none of sixteen that waited two or more further rankings. A guess is that a learning on a busy machine goes without the slow cloudlet, and may then only add to an event. No call is lost either way.
 
 The test now saves the 20 in one batch, so that no learning sees only some, and waits two more rankings. Its limits and reports are the same.
+
+A third reader found that form less strict, since it no longer meets the stale weight, which may be the product's fault. So that is an open bug, `crowd-keeps-a-light-weight`. Its marked test has the old reports, wait and limit, and showed it in 9 of 80 runs. A form that always learnt the event from three reports did not show the bug in 40 runs.
