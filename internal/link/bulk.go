@@ -102,6 +102,9 @@ func (c *Conn) classOf(id laneID) budget.Class {
 	if id == photoLane && c.isUrging() {
 		return budget.Request
 	}
+	if id == photoLane && c.hasGuests() {
+		return budget.HostPhoto
+	}
 	return classOf[id]
 }
 

@@ -46,11 +46,7 @@ func (c *Conn) carry(guest byte, data []byte) {
 	}
 }
 
-// savesForGuests reports whether a host's own photos must wait, since little is left of the room that its guests' calls and rankings need.
-func (c *Conn) savesForGuests(now time.Time) bool {
-	const guestsShare = 8
-	return now.Sub(c.guestAt) < 2*c.epoch && int64(c.account.Room(budget.Photo)) < min(c.uplink.BudgetBytes/guestsShare, int64(4*maxRelayed))
-}
+func (c *Conn) hasGuests() bool { return time.Since(c.guestAt) < 2*c.epoch }
 
 // emitGuest takes a datagram off a lane's queue, if its turn has come. Guests have only what the host's photos
 // may use, so they never cost it a ranking or a call. Their photos stop at half of the budget, which leaves room for their other messages.

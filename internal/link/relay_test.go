@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -194,4 +195,30 @@ func TestAHostsPhotosLeaveRoomForItsGuestsCalls(t *testing.T) {
 			t.Error("the host's photo:", err)
 		}
 	})
+}
+
+func TestAHostsResentPhotosLeaveRoomForItsGuestsCalls(t *testing.T) {
+	for lostFrom := 30_000; lostFrom <= 42_000; lostFrom += 2000 {
+		simulateAs(t, strconv.Itoa(lostFrom), time.Minute, func(t *testing.T, r *rig) {
+			sites := r.street(60_000, 0)
+			host, guest := sites[0], sites[1]
+			host.set(satellite(128, 0))
+			guest.set(shape{cut: true})
+			r.startHub()
+			hostUp, hostDown := host.connect(5 * time.Second)
+			up, down := guest.connect(15 * time.Second)
+			flood(hostUp, hostDown)
+			for host.up.since(time.Time{}) < lostFrom {
+				time.Sleep(10 * time.Millisecond)
+			}
+			host.up.set(satellite(128, 1))
+			time.Sleep(400 * time.Millisecond)
+			host.up.set(satellite(128, 0))
+			time.Sleep(10 * time.Second)
+			_ = up.SendDispatch(make([]byte, 1000), false)
+			if _, err := down.ReceiveDispatch(r.within(5 * time.Second)); err != nil {
+				t.Error("the guest's call:", err)
+			}
+		})
+	}
 }

@@ -108,9 +108,7 @@ func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 			from = later(c.pacer.idleAt, c.end.photosFrom(c, now))
 		}
 		mayGo := !paced || c.proven && !behind && !now.Before(from)
-		if id == photoLane && len(c.streams.sending) > 0 && c.savesForGuests(now) && !c.isUrging() {
-			retry = lane.Earlier(retry, now.Add(recheckAfter))
-		} else if id == photoLane && mayGo && (len(c.guests[id]) == 0 || rand.IntN(2) == 0) { // a host's photos share the lane with its guests'
+		if id == photoLane && mayGo && (len(c.guests[id]) == 0 || rand.IntN(2) == 0) { // a host's photos share the lane with its guests'
 			c.feedPhotos()
 		}
 		l := c.lanes[id]

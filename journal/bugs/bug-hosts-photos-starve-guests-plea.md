@@ -7,3 +7,7 @@ A model tester found it with `hosts_photos_starve_guests_plea`, on unchanged pro
 **Cause,** from reading the code. `emitGuest` in `link/relay.go` drops whatever does not fit the share for photos, and the host's own previews keep that share spent.
 
 **Fix and test.** While a host has guests, its own photos stop short of the last few kilobytes of their room. They wait a little longer for it. `link.TestAHostsPhotosLeaveRoomForItsGuestsCalls`.
+
+**That fix was incomplete,** and its test failed CI. It failed in 3 of 300 runs. A trace of the packets showed why: the check held back only new frames of a photo. When the last ones were lost, their repeats took the guests' room, and a guest's call waited 30 s.
+
+The room is now a class of the budget, `HostPhoto`, so every packet of the host's photos is held to it. The check in the send loop is gone. The unchanged test passed 1,600 times. `TestAHostsResentPhotosLeaveRoomForItsGuestsCalls` loses those frames on purpose: it failed 20 of 20 times before, and none of 100 after.

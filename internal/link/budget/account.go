@@ -28,6 +28,8 @@ const (
 	Photo
 	// Request packets may go one packet beyond the dispatches' share, so that calls which fill it do not shut them out.
 	Request
+	// HostPhoto packets are the photos of a link that also carries guests. They stop short of the last of the photos' room, which the guests share.
+	HostPhoto
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 	ampleLease = 32 << 10
 	// Dispatches may have one part in leastDispatchShare of whatever the ranking leaves, so that a busy one does not shut out every call.
 	leastDispatchShare = 8
+	// Guests keep one part in guestsShare of the budget, up to mostForGuests bytes.
+	guestsShare, mostForGuests = 8, 4 * largestPacket
 )
 
 // Window is how long sent bytes count: an epoch, plus an allowance for packets
@@ -239,7 +243,14 @@ func (a *Account) credit() int64 {
 	return min(a.dayRoom(Control), a.windowRoom(Control), a.claimRoom(Control), 0) + a.margin/3
 }
 
-func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin }
+func (a *Account) dayRoom(class Class) int64 {
+	if class == HostPhoto {
+		return a.dayRoom(Photo) - a.guestsReserve()
+	}
+	return a.day.room(class) - a.margin
+}
+
+func (a *Account) guestsReserve() int64 { return min(a.epoch.limit/guestsShare, mostForGuests) }
 
 // Wait returns zero if size bytes may be sent now, or else how long to wait
 // before asking again. capped says that the budget is the cause, not the disk or a claim that is on its way.
@@ -282,6 +293,8 @@ func (a *Account) windowRoom(class Class) int64 {
 			return 0
 		}
 		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
+	case HostPhoto:
+		return a.windowRoom(Photo) - a.guestsReserve()
 	}
 	return room
 }
