@@ -52,6 +52,8 @@ type outbox struct {
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
 	changes *simplelru.LRU[[2]entries.Digest, *change]
+	// founding holds the frames of the first rules. A cloudlet may be switched on with one at any time.
+	founding map[entries.Digest]entries.Set
 }
 
 // change leads from one set to another. Its update is made only if it is sent.
@@ -62,8 +64,7 @@ type change struct {
 
 // frame is the part of the rules that travels with questions.
 type frame struct {
-	set     entries.Set
-	digest  entries.Digest
+	heldSet
 	senders senders
 }
 
@@ -83,7 +84,11 @@ func newOutbox(known []*rules.Rules) *outbox {
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
 	o.changes, _ = simplelru.NewLRU[[2]entries.Digest, *change](keptSets, nil)
-	for _, r := range slices.Concat(known[:1], known[max(len(known)-keptFrames, 1):]) {
+	o.founding = map[entries.Digest]entries.Set{}
+	for _, held := range []heldSet{o.frameOf(known[0]).heldSet, setUpFrame(known[0])} {
+		o.founding[held.digest] = held.set
+	}
+	for _, r := range known[max(len(known)-keptFrames, 1):] {
 		o.frameOf(r)
 	}
 	return o
@@ -92,12 +97,30 @@ func newOutbox(known []*rules.Rules) *outbox {
 func (o *outbox) frameOf(r *rules.Rules) *frame {
 	f, ok := o.frames.Get(r)
 	if !ok {
-		f = &frame{set: r.Frame(), senders: sendersOf(r)}
-		f.digest = f.set.Digest()
+		set := r.Frame()
+		f = &frame{heldSet{set, set.Digest()}, sendersOf(r)}
 		o.frames.Add(r, f)
 		o.sets.Add(f.digest, f.set)
+		if r.Districts != nil {
+			setUp := setUpFrame(r)
+			o.sets.Add(setUp.digest, setUp.set)
+		}
 	}
 	return f
+}
+
+// setUpFrame returns the frame of a cloudlet that was set up with some rules. It was given no districts, so its lead may be another.
+func setUpFrame(r *rules.Rules) heldSet {
+	set := r.WithoutDistricts().Frame()
+	return heldSet{set, set.Digest()}
+}
+
+// setNamed returns the frame or the scheme with a digest.
+func (o *outbox) setNamed(digest entries.Digest) (set entries.Set, known bool) {
+	if set, known = o.sets.Get(digest); !known {
+		set, known = o.founding[digest]
+	}
+	return set, known
 }
 
 // frameNamed returns the frame with a digest, or nil.
@@ -147,7 +170,7 @@ func (o *outbox) shortest(s *shelf, digest entries.Digest, set entries.Set) mess
 // leastChange returns the change that adds the least, and the slot that it starts from.
 func (o *outbox) leastChange(s *shelf, digest entries.Digest, set entries.Set) (least *change, fromSlot int) {
 	for slot, held := range s.digests {
-		if from, known := o.sets.Get(held); known {
+		if from, known := o.setNamed(held); known {
 			if c := o.change(held, from, digest, set); least == nil || c.added < least.added {
 				least, fromSlot = c, slot
 			}

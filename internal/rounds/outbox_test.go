@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"crest/internal/base/entries"
+	"crest/internal/model/district/districttest"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -85,6 +88,38 @@ func TestACloudletTellsTheCommittedSchemeFromThoseThatAStepOnlyTries(t *testing.
 		}
 		if kept, _ := withEvents(turn.kept).Scheme(r); responder.Sets().Committed.Digest() != kept.Digest || (got.Task.Committed != nil) != turn.isNews {
 			t.Errorf("%+v: it keeps another scheme, or is told of it out of turn", turn)
+		}
+	}
+}
+
+// A frame has every site, so sending it whole to every cloudlet takes bytes that grow with the square of the fleet.
+func TestACloudletThatWasSetUpWithoutDistrictsIsNotSentTheFleetsSites(t *testing.T) {
+	withSites := func(sites int) *rules.Rules {
+		r := rules.Default()
+		r.Districts, r.DistrictK, r.Sites = districttest.Strips(4, 29, -90, 0.5, 0.1), 10, map[string]geo.Point{}
+		for i := range sites {
+			r.Sites[fmt.Sprint("p", i)] = geo.FromDegrees(29+float64(i*i%499)/1000, -90+float64(i%397)/1000)
+		}
+		return r
+	}
+	first, later := withSites(2000), withSites(2001)
+	for name, c := range map[string]struct {
+		setUp      *rules.Rules
+		laterSteps int
+	}{
+		"at the start":                  {first, 0},
+		"switched on after many epochs": {first, 2 * keptSets},
+		"enrolled later":                {later, 0},
+	} {
+		o := newOutbox([]*rules.Rules{first, later})
+		for i := range c.laterSteps {
+			scheme := entries.Set{fmt.Sprint(i)}
+			o.sets.Add(scheme.Digest(), scheme)
+		}
+		held, wanted := c.setUp.WithoutDistricts().Frame(), o.frameOf(later)
+		update := o.place(&shelf{digests: [message.Slots]entries.Digest{held.Digest()}}, wanted.digest, wanted.set, 1).Update
+		if got, err := update.Apply(held); err != nil || got.Digest() != wanted.digest || update.Size() > 100 {
+			t.Errorf("%s: an update of %d bytes gives another frame, or is too long: %v", name, update.Size(), err)
 		}
 	}
 }
