@@ -147,3 +147,31 @@ func BenchmarkPhotosOfANewRanking(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPhotosOfARegion times the same with a region's events and photos, and with ten times as many photos.
+func BenchmarkPhotosOfARegion(b *testing.B) {
+	const events = 2500
+	for _, photos := range []uint64{3000, 30_000} {
+		b.Run(fmt.Sprint(photos), func(b *testing.B) {
+			l := ledgertest.Open(b, b.TempDir())
+			var items []*ledger.Item
+			for seq := range photos {
+				item := fireText("p0", seq+1, 1+int(seq%events))
+				item.Photo = &photo.Offer{Shot: photo.Shot{ID: photo.Sum(fmt.Append(nil, seq))}, Size: 11_000}
+				items = append(items, item)
+			}
+			must(0, l.AddItems(items))
+			membership, epoch := l.Membership(), ledgertest.Epoch
+			must(membership.Of(publishFires(b, l, int64(epoch), events, 0, photos))).Photos(1)
+			for b.Loop() {
+				b.StopTimer()
+				epoch++
+				r := publishFires(b, l, int64(epoch), events, 0, photos)
+				b.StartTimer()
+				if len(must(membership.Of(r)).Photos(events)) == 0 {
+					b.Fatal("no photos")
+				}
+			}
+		})
+	}
+}

@@ -77,15 +77,27 @@ const (
 type judge struct {
 	window *Window
 	scheme *Scheme
-	// verdicts is indexed like the events. turn counts the reporters.
-	verdicts []verdict
-	turn     int
+	*docket
 	// disputes are those of the current reporter that are newer than the ballot in hand.
 	disputes []dispute
 	// spent holds the closings that closed a report of this turn's reporter, who has no further say under them.
 	spent []uint64
 	// successors gives, by the first seq of each family, its oldest correction of those that were in hand.
 	successors map[uint64]successor
+}
+
+// docket has a verdict for each event. A verdict holds for one turn, so a docket serves the next judge as it is,
+// and a poll of one vote costs nothing for a region's thousands of other events.
+type docket struct {
+	// verdicts is indexed like the events. turn counts the reporters.
+	verdicts []verdict
+	turn     uint64
+}
+
+func (d *docket) makeRoom(events int) {
+	if len(d.verdicts) < events {
+		d.verdicts = make([]verdict, events+events/8)
+	}
 }
 
 // successor is the correction that took a vote's place. isElsewhere means that it is only the note of one at another cloudlet.
@@ -99,7 +111,7 @@ type verdict struct {
 	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
 	// ruled: they count in Sum.Closed. disputed: they have a disputing one.
 	// roams: they have a report of it that corrects one elsewhere, or was corrected elsewhere. moved: they count in Sum.Moved.
-	scored, stands, ruled, disputed, roams, moved int
+	scored, stands, ruled, disputed, roams, moved uint64
 	// best is the index of the scoring ballot.
 	best int
 }

@@ -61,7 +61,9 @@ func (w *Window) Forwards(s *Scheme) map[uint64]uint32 {
 func (p poll) judged() iter.Seq[[]ballot] {
 	p.closed = p.window.closedUnder(p.scheme)
 	return func(yield func([]ballot) bool) {
-		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events)), successors: map[uint64]successor{}}
+		judge := judge{window: p.window, scheme: p.scheme, docket: spareDockets.Get().(*docket), successors: map[uint64]successor{}}
+		defer spareDockets.Put(judge.docket)
+		judge.makeRoom(len(p.scheme.Events))
 		parts := 1 + uint64(len(p.window.Older)/blocksAtOnce)
 		runs := p.window.runs(int(parts))
 		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)
@@ -98,8 +100,9 @@ func (b *box) spare() {
 
 // The memory of a poll serves the next, or it would be most of the garbage.
 var (
-	spareBoxes  = sync.Pool{New: func() any { return new(box) }}
-	spareGroups = sync.Pool{New: func() any { return &groups{seed: maphash.MakeSeed()} }}
+	spareBoxes   = sync.Pool{New: func() any { return new(box) }}
+	spareDockets = sync.Pool{New: func() any { return new(docket) }}
+	spareGroups  = sync.Pool{New: func() any { return &groups{seed: maphash.MakeSeed()} }}
 )
 
 // runs cuts the window into short ones, the newest first, of up to so many blocks.
