@@ -8,6 +8,8 @@
 2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes nine machines too. Three of them ran on a second nine, beside the first question's run.
 3. **Do the new formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes three hubs, four cloudlets, a mirror and a client, of one or two cores each.
 4. **Does the first table still hold after the changes to failovers and to the first read?** It takes the nine again, with the same workload.
+5. **Where does the time go with real TCP and 1% loss between the hubs, over ten epochs, while districts return one by one? And what do the fixes gain at that size?**
+   It takes the same nine machines, for the same reason: once before the fixes, once among them, and once after.
 
 ## The run
 

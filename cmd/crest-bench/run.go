@@ -64,6 +64,7 @@ func addRunFlags(cmd *cobra.Command, o *bench.Options) {
 	flags.Float64Var(&o.Dark, "dark", 0, "cut off this share of the cloudlets at once, by whole districts")
 	flags.Float64Var(&o.DarkAt, "dark-at", 1.5, "how many epochs after the start they go dark")
 	flags.Float64Var(&o.DarkFor, "dark-for", 2, "after how many epochs they all return")
+	flags.Float64Var(&o.DarkSpread, "dark-spread", 0, "spread the districts' returns over so many epochs more")
 	flags.StringVar(&o.PhotoDir, "photos", "", "a folder of real photos to send (default: synthetic ones)")
 	flags.Float64Var(&o.PhotoShare, "photo-share", 0.02, "the share of reports with a photo_count that carry their photos")
 	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of packet loss and of the choice of photos")

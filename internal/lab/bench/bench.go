@@ -39,7 +39,8 @@ type Options struct {
 	HubCores     float64
 
 	// Dark is the share of cloudlets that are cut off by whole districts, DarkAt epochs after the start and for DarkFor.
-	Dark, DarkAt, DarkFor float64
+	// Each district stays dark for up to DarkSpread epochs more.
+	Dark, DarkAt, DarkFor, DarkSpread float64
 
 	PhotoDir   string
 	PhotoShare float64
@@ -84,7 +85,7 @@ func (o Options) validate() error {
 		return errors.New("--hub-rtt and --hub-cores cannot be negative")
 	case o.starvesHubs() && o.FailLeader == workload.Pause:
 		return errors.New("part of a core is made by pausing the hubs, so give --fail-leader another fault")
-	case !(o.Dark >= 0 && o.Dark <= 1 && o.DarkAt >= 0 && o.DarkFor >= 0):
+	case !(o.Dark >= 0 && o.Dark <= 1 && o.DarkAt >= 0 && o.DarkFor >= 0 && o.DarkSpread >= 0):
 		return errors.New("--dark must be from 0 to 1, and --dark-at and --dark-for cannot be negative")
 	case o.FailEvery < 0:
 		return errors.New("--fail-every cannot be negative")

@@ -29,12 +29,14 @@ func darkness(o Options, f *fleet.Fleet) (faults []workload.Fault, _ error) {
 		cloudlets[home] = append(cloudlets[home], p.ID)
 	}
 	homes, most, epoch := slices.Sorted(maps.Keys(cloudlets)), int(math.Round(o.Dark*float64(len(f.Producers)))), o.WorkloadEpoch.Seconds()
-	for _, i := range rand.New(rand.NewPCG(o.Seed, 0)).Perm(len(homes)) {
+	random := rand.New(rand.NewPCG(o.Seed, 0))
+	for _, i := range random.Perm(len(homes)) {
 		if len(faults)+len(cloudlets[homes[i]]) > most {
 			continue
 		}
+		epochs := o.DarkFor + o.DarkSpread*random.Float64()
 		for _, id := range cloudlets[homes[i]] {
-			faults = append(faults, workload.Fault{AtS: o.DarkAt * epoch, ForS: o.DarkFor * epoch, Producer: id, Fault: workload.Cut})
+			faults = append(faults, workload.Fault{AtS: o.DarkAt * epoch, ForS: epochs * epoch, Producer: id, Fault: workload.Cut})
 		}
 	}
 	return faults, nil
