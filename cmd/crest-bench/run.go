@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/lab/bench"
+	"crest/internal/lab/bench/kernel"
 	"crest/internal/lab/whole"
 )
 
@@ -30,6 +31,11 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 			if virtual {
 				return whole.Bench(cmd.Context(), o, cmd.OutOrStdout(), cmd.ErrOrStderr())
 			}
+			if o.RealTCP = o.HubLoss > 0; o.RealTCP {
+				if err := kernel.Isolate(); err != nil {
+					return err
+				}
+			}
 			return bench.Run(cmd.Context(), o, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
@@ -43,6 +49,7 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if it passes")
 	flags.BoolVar(&virtual, "virtual", false, "run the source in the current folder in the simulator, where time is virtual and computing takes none")
 	flags.Float64Var(&o.HubCores, "hub-cores", 0, "the CPU that each hub may use, such as 4 or 0.3 (default: all)")
+	flags.Float64Var(&o.HubLoss, "hub-loss", 0, "with --hub-rtt, lose this share of the packets between hubs, each way; real processes then speak real TCP")
 	root.AddCommand(cmd)
 }
 

@@ -37,6 +37,9 @@ type Options struct {
 	// HubRoundTrip, unless zero, puts the hubs at sites so far apart. HubCores, unless zero, is the CPU that each may use.
 	HubRoundTrip time.Duration
 	HubCores     float64
+	// HubLoss is the share of packets that are lost between sites, each way. RealTCP needs kernel.Isolate, and without it TCP is played.
+	HubLoss float64
+	RealTCP bool
 
 	// Dark is the share of cloudlets that are cut off by whole districts, DarkAt epochs after the start and for DarkFor.
 	// Each district stays dark for up to DarkSpread epochs more.
@@ -83,6 +86,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("--fail-leader takes one of %v, and needs --hubs 3 or more", leaderFaults)
 	case o.HubRoundTrip < 0 || !(o.HubCores >= 0):
 		return errors.New("--hub-rtt and --hub-cores cannot be negative")
+	case !(o.HubLoss >= 0 && o.HubLoss < 1) || o.HubLoss > 0 && o.HubRoundTrip == 0:
+		return errors.New("--hub-loss must be from 0 to below 1, and needs --hub-rtt")
 	case o.starvesHubs() && o.FailLeader == workload.Pause:
 		return errors.New("part of a core is made by pausing the hubs, so give --fail-leader another fault")
 	case !(o.Dark >= 0 && o.Dark <= 1 && o.DarkAt >= 0 && o.DarkFor >= 0 && o.DarkSpread >= 0):

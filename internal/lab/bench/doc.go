@@ -14,8 +14,10 @@
 // With --fail-leader, `vanish`, `replace` and `lose` cut the site's line first, so nobody sees a connection close. `kill` and
 // `pause` leave the line up, and the other hubs notice a killed process at once.
 //
-// Between hubs the benchmark plays a well-paced TCP without loss: a handshake, slow start from ten segments, headers and
-// acknowledgements. Real losses would make it slower.
+// With --hub-loss, real hubs speak the kernel's TCP, whose packets cross both lines and the distance. The run then moves to a
+// network namespace of its own, which needs `unshare`, `ip` and /dev/net/tun, but no root. Otherwise the benchmark plays a
+// well-paced TCP: a handshake, slow start from ten segments, headers and acknowledgements. In virtual time a lost segment costs
+// a round trip and 0.2 s, and holds up those behind it.
 //
 // A run with clock_skew_s needs the binary that `crest-bench build` makes. --ask needs --epoch 30s. A failed run keeps its logs
 // under $TMPDIR, which should be on a real disk.

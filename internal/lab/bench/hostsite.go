@@ -51,7 +51,7 @@ func (h *host) bridgeSite(s *site, settings map[string]any, n int) error {
 		return err
 	}
 	beyond := netem.NewLine(netem.Shape{}, netem.Shape{}, 0)
-	b, err := netem.NewBridgeAt(public, beyond, s.line, 0, inner)
+	b, err := netem.NewBridgeAt(public, beyond, s.line, netem.Distance{}, inner)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (h *host) bridgeSite(s *site, settings map[string]any, n int) error {
 	hubs, _ := settings["hubs"].([]any)
 	for _, entry := range hubs {
 		if other, _ := entry.(map[string]any); other["id"] != h.Node.ID {
-			if b, err = netem.NewBridge(s.line, beyond, h.HubRoundTrip/2, fmt.Sprint(other["address"])); err != nil {
+			if b, err = netem.NewBridge(s.line, beyond, netem.Distance{Delay: h.HubRoundTrip / 2}, fmt.Sprint(other["address"])); err != nil {
 				return err
 			}
 			s.bridges, other["address"] = append(s.bridges, b), b.Addr()

@@ -87,7 +87,7 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 }
 
 func (r *run) conditions() rehearsal.Conditions {
-	c := rehearsal.Conditions{Seed: r.Seed, Burst: r.Burst, Sites: r.hasSites(), HubRoundTrip: r.HubRoundTrip}
+	c := rehearsal.Conditions{Seed: r.Seed, Burst: r.Burst, Sites: r.hasSites(), HubRoundTrip: r.HubRoundTrip, HubLoss: r.HubLoss, RealTCP: r.RealTCP}
 	if r.HubCores > 0 {
 		c.HubEnv = []string{fmt.Sprint("GOMAXPROCS=", math.Ceil(r.HubCores))}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -15,11 +16,21 @@ const (
 	// A connection may have firstWindow segments on their way, at first and after restartAfter of silence, as in Linux.
 	firstWindow, largestWindow = 10, 1024
 	restartAfter               = time.Second
+	// A lost segment is sent again after a round trip and lossPatience, and a lost part of a handshake after handshakePatience.
+	lossPatience, handshakePatience = 200 * time.Millisecond, time.Second
 )
+
+// Distance is what lies between two sites' lines. The delay and the loss are each way, and the seed decides what is lost.
+type Distance struct {
+	Delay time.Duration
+	Loss  float64
+	Seed  uint64
+}
 
 // Bridge relays TCP connections from one hub to another, across the lines of both and the distance between them.
 //
-// It plays a well-paced TCP on a path without loss. A connection takes a round trip to open, and starts slowly.
+// It plays a well-paced TCP. A connection takes a round trip to open, and starts slowly. A lost segment holds up those behind it
+// until its copy arrives. As with BBR, that does not shrink the window. No acknowledgement is lost.
 // Its segments and acknowledgements share each line's queue with the cloudlets' packets, and fill at most about half of it.
 // While a line is cut, connections hang, and neither end is told.
 type Bridge struct {
@@ -27,8 +38,10 @@ type Bridge struct {
 	address     string
 	there, back path
 	meter       meter
+	distance    Distance
 
-	mu sync.Mutex
+	mu     sync.Mutex
+	random *rand.Rand
 	// open ends when the present connections are to be closed.
 	open     context.Context
 	closeAll context.CancelFunc
@@ -40,21 +53,29 @@ type path struct {
 	meter             *meter
 }
 
-// NewBridge starts a bridge from the site behind one line to an address behind another. The delay is one way.
-func NewBridge(from, to *Line, delay time.Duration, address string) (*Bridge, error) {
-	return NewBridgeAt("127.0.0.1:0", from, to, delay, address)
+func paths(from, distance, to *Line, m *meter) (there, back path) {
+	return path{from.pipes[Down], distance.pipes[Up], to.pipes[Up], m}, path{to.pipes[Down], distance.pipes[Down], from.pipes[Up], m}
+}
+
+// segment is a connection's bytes, with their place in it. The last has none.
+type segment struct {
+	number int
+	data   []byte
+}
+
+// NewBridge starts a bridge from the site behind one line to an address behind another.
+func NewBridge(from, to *Line, distance Distance, address string) (*Bridge, error) {
+	return NewBridgeAt("127.0.0.1:0", from, to, distance, address)
 }
 
 // NewBridgeAt is NewBridge, for a bridge that listens at a given address.
-func NewBridgeAt(listen string, from, to *Line, delay time.Duration, address string) (*Bridge, error) {
+func NewBridgeAt(listen string, from, to *Line, distance Distance, address string) (*Bridge, error) {
 	listener, err := net.Listen("tcp4", listen)
 	if err != nil {
 		return nil, fmt.Errorf("emulate the way between hubs: %w", err)
 	}
-	distance := NewLine(Shape{Delay: delay}, Shape{Delay: delay}, 0)
-	b := &Bridge{listener: listener, address: address}
-	b.there = path{from.pipes[Down], distance.pipes[Up], to.pipes[Up], &b.meter}
-	b.back = path{to.pipes[Down], distance.pipes[Down], from.pipes[Up], &b.meter}
+	b := &Bridge{listener: listener, address: address, distance: distance, random: rand.New(rand.NewPCG(distance.Seed, 0))}
+	b.there, b.back = paths(from, NewLine(Shape{Delay: distance.Delay}, Shape{Delay: distance.Delay}, 0), to, &b.meter)
 	b.open, b.closeAll = context.WithCancel(context.Background())
 	go b.accept()
 	return b, nil
@@ -96,36 +117,54 @@ func (b *Bridge) connect(ctx context.Context, near net.Conn) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { near.Close() })
-	if !b.there.cross(ctx) {
+	if !b.cross(ctx, b.there) {
 		return
 	}
 	far, err := net.Dial("tcp", b.address)
 	if err == nil {
 		context.AfterFunc(ctx, func() { far.Close() })
 	}
-	if !b.back.cross(ctx) || err != nil {
+	if !b.cross(ctx, b.back) || err != nil {
 		return
 	}
 	var flows sync.WaitGroup
-	flows.Go(func() { defer end(); carry(ctx, near, far, b.there, b.back) })
-	flows.Go(func() { defer end(); carry(ctx, far, near, b.back, b.there) })
+	flows.Go(func() { defer end(); b.carry(ctx, near, far, b.there, b.back) })
+	flows.Go(func() { defer end(); b.carry(ctx, far, near, b.back, b.there) })
 	flows.Wait()
 }
 
-// send calls arrive when a segment reaches the other site. It must not wait, since a line is locked meanwhile.
-func (p path) send(payloadBytes int, arrive func()) {
+// send calls arrive when a packet reaches the other site. It must not wait, since a line is locked meanwhile.
+func (p path) send(sent packet, arrive func()) {
 	next := func([]byte, time.Time) { arrive() }
 	for _, stretch := range []*pipe{p.in, p.distance, p.out} {
-		segment := packet{ipBytes: payloadBytes + tcpHeaderBytes, reliable: true, next: next}
-		next = func(_ []byte, at time.Time) { stretch.queue(segment, at) }
+		onward := sent
+		onward.next = next
+		next = func(_ []byte, at time.Time) { stretch.queue(onward, at) }
 	}
-	p.meter.pass(payloadBytes+tcpHeaderBytes, nil, time.Now(), next)
+	p.meter.pass(sent.ipBytes, nil, time.Now(), next)
+}
+
+func tcpPacket(payloadBytes int) packet {
+	return packet{ipBytes: payloadBytes + tcpHeaderBytes, reliable: true}
+}
+
+// deliver sends a segment until it is not lost, and waits twice as long after each loss.
+func (b *Bridge) deliver(p path, payloadBytes int, patience time.Duration, arrive func()) {
+	b.mu.Lock()
+	lost := b.random.Float64() < b.distance.Loss
+	b.mu.Unlock()
+	if !lost {
+		p.send(tcpPacket(payloadBytes), arrive)
+		return
+	}
+	p.send(tcpPacket(payloadBytes), func() {})
+	time.AfterFunc(patience, func() { b.deliver(p, payloadBytes, 2*patience, arrive) })
 }
 
 // cross sends an empty segment, and reports whether it arrived before ctx ended.
-func (p path) cross(ctx context.Context) bool {
+func (b *Bridge) cross(ctx context.Context, p path) bool {
 	arrived := make(chan struct{})
-	p.send(0, func() { close(arrived) })
+	b.deliver(p, 0, handshakePatience, func() { close(arrived) })
 	select {
 	case <-arrived:
 		return true
@@ -135,20 +174,24 @@ func (p path) cross(ctx context.Context) bool {
 }
 
 // carry is one direction of a connection. It returns when the sender's end has arrived.
-func carry(ctx context.Context, from, to net.Conn, there, back path) {
-	arrived, acknowledged := make(chan []byte, largestWindow), make(chan int, largestWindow)
-	go sendSegments(ctx, from, there, arrived, acknowledged)
+func (b *Bridge) carry(ctx context.Context, from, to net.Conn, there, back path) {
+	arrived, acknowledged := make(chan segment, largestWindow), make(chan int, largestWindow)
+	go b.sendSegments(ctx, from, there, arrived, acknowledged)
+	early, next := map[int][]byte{}, 0
 	for unacknowledged := 1; ; unacknowledged++ {
 		select {
 		case <-ctx.Done():
 			return
-		case data := <-arrived:
-			if len(data) == 0 {
-				return
+		case s := <-arrived:
+			for early[s.number] = s.data; early[next] != nil; next++ {
+				if len(early[next]) == 0 {
+					return
+				}
+				_, _ = to.Write(early[next]) // The sender learns of a failure when the other direction ends.
+				delete(early, next)
 			}
-			_, _ = to.Write(data) // The sender learns of a failure when the other direction ends.
-			if segments := unacknowledged; segments == 2 || len(data) < segmentBytes {
-				back.send(0, func() { acknowledged <- segments })
+			if segments := unacknowledged; segments == 2 || len(s.data) < segmentBytes {
+				back.send(tcpPacket(0), func() { acknowledged <- segments })
 				unacknowledged = 0
 			}
 		}
@@ -156,9 +199,9 @@ func carry(ctx context.Context, from, to net.Conn, there, back path) {
 }
 
 // sendSegments sends what it reads, and then an empty segment.
-func sendSegments(ctx context.Context, from net.Conn, there path, arrived chan<- []byte, acknowledged <-chan int) {
+func (b *Bridge) sendSegments(ctx context.Context, from net.Conn, there path, arrived chan<- segment, acknowledged <-chan int) {
 	source, window, onTheirWay, most, lastSent := bufio.NewReaderSize(from, 16*segmentBytes), firstWindow, 0, 0, time.Now()
-	for n := 1; n > 0; {
+	for number, n := 0, 1; n > 0; number++ {
 		data := make([]byte, segmentBytes)
 		n, _ = source.Read(data) // It gives no bytes with an error.
 		for onTheirWay >= window || len(acknowledged) > 0 {
@@ -174,7 +217,7 @@ func sendSegments(ctx context.Context, from net.Conn, there path, arrived chan<-
 		}
 		time.Sleep(there.out.untilHalfEmpty())
 		data = data[:n]
-		there.send(n, func() { arrived <- data })
+		b.deliver(there, n, 2*b.distance.Delay+lossPatience, func() { arrived <- segment{number, data} })
 		onTheirWay, most, lastSent = onTheirWay+1, max(most, onTheirWay+1), time.Now()
 	}
 }

@@ -30,6 +30,9 @@ type Conditions struct {
 	// Sites puts each hub at a site of its own, HubRoundTrip from the others. What hubs send each other then crosses their lines too.
 	Sites        bool
 	HubRoundTrip time.Duration
+	// HubLoss is the share of packets that are lost between sites. With RealTCP they are the kernel's, as netem.Tunnel describes.
+	HubLoss float64
+	RealTCP bool
 	// HubEnv is added to the hubs' environment, as NAME=value.
 	HubEnv []string
 }
@@ -89,7 +92,7 @@ func (r *Rig) start(ctx context.Context, c cluster.Cluster, f *fleet.Fleet, cond
 	}
 
 	if conditions.Sites {
-		if err := r.bridgeSites(c.Hubs, conditions.HubRoundTrip); err != nil {
+		if err := r.bridgeSites(c.Hubs, conditions); err != nil {
 			return err
 		}
 	}

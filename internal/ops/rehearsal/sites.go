@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,9 +16,17 @@ import (
 	"crest/internal/ops/netem"
 )
 
+// way is a netem.Bridge or a netem.Tunnel.
+type way interface {
+	Addr() string
+	Offered(from, to time.Time) int64
+	Reset()
+	Close() error
+}
+
 // bridge leads from one hub's site to another's. Both are indexes in the cluster's hubs.
 type bridge struct {
-	*netem.Bridge
+	way
 	from, to int
 }
 
@@ -27,7 +36,7 @@ func readSettings(hub cluster.Node) (settings map[string]any, err error) {
 }
 
 // bridgeSites points each hub's settings at bridges to the others.
-func (r *Rig) bridgeSites(hubs []cluster.Node, roundTrip time.Duration) error {
+func (r *Rig) bridgeSites(hubs []cluster.Node, conditions Conditions) error {
 	for from, hub := range hubs {
 		settings, err := readSettings(hub)
 		if err != nil {
@@ -40,11 +49,14 @@ func (r *Rig) bridgeSites(hubs []cluster.Node, roundTrip time.Duration) error {
 			if to < 0 || to == from {
 				continue
 			}
-			b, err := netem.NewBridge(r.Lines.Hubs[from], r.Lines.Hubs[to], roundTrip/2, fmt.Sprint(other["address"]))
+			b, err := r.connectSites(from, to, fmt.Sprint(other["address"]), conditions)
 			if err != nil {
 				return err
 			}
 			r.bridges, other["address"] = append(r.bridges, bridge{b, from, to}), b.Addr()
+		}
+		if peer, _ := settings["peer"].(string); conditions.RealTCP && peer != "" {
+			settings["peer"] = peer[strings.LastIndex(peer, ":"):]
 		}
 		text, _ := json.Marshal(settings) // It came from JSON.
 		if err := os.WriteFile(hub.Config, text, 0o600); err != nil {
@@ -52,6 +64,18 @@ func (r *Rig) bridgeSites(hubs []cluster.Node, roundTrip time.Duration) error {
 		}
 	}
 	return nil
+}
+
+func (r *Rig) connectSites(from, to int, address string, c Conditions) (way, error) {
+	distance := netem.Distance{Delay: c.HubRoundTrip / 2, Loss: c.HubLoss, Seed: c.Seed<<8 + uint64(len(r.bridges))}
+	if !c.RealTCP {
+		return netem.NewBridge(r.Lines.Hubs[from], r.Lines.Hubs[to], distance, address)
+	}
+	far, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	return netem.NewTunnel(r.Lines.Hubs[from], r.Lines.Hubs[to], distance, far.Port())
 }
 
 // BetweenHubs returns the IP bytes that the hubs sent each other between two times. It needs Conditions.Sites.
