@@ -3,20 +3,18 @@ package api
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 )
 
 const (
-	keptRankings = 16
-	keptExcerpts = 256
-	// keptPages has room for each district of a region, redacted and not.
-	keptPages     = 1024
+	keptRevisions = 8
+	keptExcerpts  = 256
 	keptCallPages = 256
 	keptEditions  = 4096
 	keptAnswers   = 256
@@ -27,7 +25,11 @@ const (
 // caches hold what many readers ask for. Each entry is checked against its
 // source at every use, so none is ever behind.
 type caches struct {
-	rankings *lru.Cache[revisionKey, *ranking.Ranking]
+	// revisions are those that were read last, and latest that of the ledger's latest ranking, once it has been read.
+	revisions *lru.Cache[revisionKey, *keptRevision]
+	latest    atomic.Pointer[keptRevision]
+	// decoding lets only one of many readers fetch a revision from the ledger.
+	decoding singleflight.Group
 	excerpts *lru.Cache[excerptKey, *ranking.Ranking]
 	synopses *lru.Cache[revisionKey, *synopsis]
 	// labels and cloudletIDs number the names in synopses.
@@ -42,15 +44,11 @@ type caches struct {
 	editions *lru.Cache[string, []uint64]
 	// answers are rankings on demand, as they were given.
 	answers *lru.Cache[answerKey, *ranking.Ranking]
-	// paging lets only one of many readers make a page.
-	paging        sync.Mutex
-	pages         *lru.Cache[pageKey, *page]
-	streamedParts *lru.Cache[pageKey, *ranking.Ranking]
 }
 
 func newCaches() *caches {
 	return &caches{
-		rankings:      newLRU[revisionKey, *ranking.Ranking](keptRankings),
+		revisions:     newLRU[revisionKey, *keptRevision](keptRevisions),
 		excerpts:      newLRU[excerptKey, *ranking.Ranking](keptExcerpts),
 		synopses:      newLRU[revisionKey, *synopsis](longestShift),
 		maps:          newLRU[mapKey, func() (*body, error)](2),
@@ -58,8 +56,6 @@ func newCaches() *caches {
 		longCallPages: newLRU[readerKey, *keptCalls](keptCallPages * usualCalls / mostCalls),
 		editions:      newLRU[string, []uint64](keptEditions),
 		answers:       newLRU[answerKey, *ranking.Ranking](keptAnswers),
-		streamedParts: newLRU[pageKey, *ranking.Ranking](keptPages),
-		pages:         newLRU[pageKey, *page](keptPages),
 	}
 }
 
@@ -83,16 +79,45 @@ func (s *server) newestRevisionOf(epoch int64) int {
 
 func (s *server) revisionOf(epoch int64, revision int) (*ranking.Ranking, error) {
 	key := revisionKey{epoch, revision}
-	if latest := s.Ledger.Latest(); latest != nil && key == (revisionKey{latest.Epoch, latest.Revision}) {
+	if latest := s.Ledger.Latest(); latest != nil && key == keyOf(latest) {
 		return latest, nil
-	} else if kept, ok := s.rankings.Get(key); ok {
-		return kept, nil
+	} else if kept, ok := s.revisions.Get(key); ok {
+		return kept.Ranking, nil
 	}
-	found, err := s.Ledger.Revision(epoch, revision)
-	if err == nil {
-		s.rankings.Add(key, found)
+	found, err, _ := s.decoding.Do(fmt.Sprint(key), func() (any, error) {
+		found, err := s.Ledger.Revision(epoch, revision)
+		if err == nil {
+			s.keep(found)
+		}
+		return found, err
+	})
+	return found.(*ranking.Ranking), err
+}
+
+// glanceAt is revisionOf for a pass over many revisions, which leaves the kept ones their places.
+func (s *server) glanceAt(key revisionKey) (*ranking.Ranking, error) {
+	if kept, ok := s.revisions.Peek(key); ok {
+		return kept.Ranking, nil
 	}
-	return found, err
+	return s.Ledger.Revision(key.epoch, key.revision)
+}
+
+// keep returns what the readers of a revision share. No reader of the past can crowd out the latest's.
+func (s *server) keep(r *ranking.Ranking) *keptRevision {
+	if kept := s.latest.Load(); kept != nil && keyOf(kept.Ranking) == keyOf(r) {
+		return kept
+	}
+	kept, isKept := s.revisions.Get(keyOf(r))
+	if !isKept {
+		kept = newKeptRevision(r)
+		if earlier, isKept, _ := s.revisions.PeekOrAdd(keyOf(r), kept); isKept {
+			kept = earlier
+		}
+	}
+	if r == s.Ledger.Latest() {
+		s.latest.Store(kept)
+	}
+	return kept
 }
 
 type excerptKey struct {
@@ -134,44 +159,4 @@ type revisionKey struct {
 	revision int
 }
 
-type pageKey struct {
-	revisionKey
-	district string
-	redacted bool
-}
-
-// page is a ranking with its photos, as one role sees it. Each format is encoded once, on demand.
-type page struct {
-	photos   [][]string
-	bodies   map[string]func() (*body, error)
-	streamed func() (*streamedRanking, error)
-}
-
-// pageOf returns the same page while the ranking's photos stay the same.
-func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
-	key, photos := pageKey{revisionKey{source.Epoch, source.Revision}, source.District, redacted}, s.photoIDs(source)
-	s.paging.Lock()
-	defer s.paging.Unlock()
-	if p, ok := s.pages.Get(key); ok && slices.EqualFunc(p.photos, photos, slices.Equal) {
-		return p
-	}
-	p := &page{photos: photos, bodies: map[string]func() (*body, error){}}
-	p.streamed = sync.OnceValues(func() (*streamedRanking, error) {
-		b, err := p.bodies["json"]()
-		return newStreamedRanking(b, source.District), err
-	})
-	shown := sync.OnceValue(func() *ranking.Ranking {
-		if redacted {
-			return s.redactRanking(*withPhotos(source, photos))
-		}
-		return withPhotos(source, photos)
-	})
-	for ending, f := range formats {
-		p.bodies[ending] = sync.OnceValues(func() (*body, error) {
-			data, err := f.encode(s, shown())
-			return newBody(data), err
-		})
-	}
-	s.pages.Add(key, p)
-	return p
-}
+func keyOf(r *ranking.Ranking) revisionKey { return revisionKey{r.Epoch, r.Revision} }

@@ -131,7 +131,7 @@ func (s *server) goneFrom(r *ranking.Ranking, life time.Duration) (gone []marker
 		if p.Epoch > r.Epoch {
 			return nil
 		}
-		earlier, err := s.Ledger.Revision(p.Epoch, p.Revision)
+		earlier, err := s.glanceAt(revisionKey{p.Epoch, p.Revision})
 		if err != nil { // a restore or a bad disk has lost it
 			continue
 		}

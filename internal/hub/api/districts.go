@@ -141,23 +141,12 @@ func borderOf(d district.District) (border [][][2]float64) {
 	return border
 }
 
-// partAskedFor returns a revision's ranking of the district in a request's path, or of the whole region if that has none.
-func (s *server) partAskedFor(r *http.Request, revision *ranking.Ranking) (*ranking.Ranking, error) {
-	return s.partOf(revision, r.PathValue("district"), redacted(r))
-}
-
-func (s *server) partOf(revision *ranking.Ranking, id string, redacted bool) (*ranking.Ranking, error) {
+// partOf returns a revision's ranking of a district, or of the whole region for "".
+func (s *server) partOf(revision *ranking.Ranking, id string) (*ranking.Ranking, error) {
 	if id == "" {
 		return revision, nil
 	}
 	if own := revision.OfDistrict(id); own != nil {
-		if redacted {
-			own.Reaching = slices.Clone(own.Reaching)
-			for i, pointer := range own.Reaching {
-				e, _ := revision.Find(pointer.ID)
-				own.Reaching[i].Title = redactBy(s.Ledger.RulesOf(revision.Epoch, revision.Revision), e.Description).Title
-			}
-		}
 		return own, nil
 	}
 	newest, _ := s.Ledger.NewestRules()

@@ -57,14 +57,15 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	if name == "latest" && !download { // it is cached, and must never wait
 		prepare = func(_ *http.Request, work func() (*body, error)) (*body, error) { return work() }
 	}
-	encode := func() (reply *body, err error) {
-		if found, err = s.findRanking(name, r); err != nil {
+	encode := func() (*body, error) {
+		revision, err := s.findRanking(name, r)
+		if err != nil {
 			return nil, err
 		}
-		if found, err = s.partAskedFor(r, found); err != nil {
+		if found, err = s.partOf(revision, r.PathValue("district")); err != nil {
 			return nil, err
 		}
-		return s.pageOf(found, redacted(r)).bodies[format]()
+		return s.pageOf(revision, found, redacted(r)).body(format)
 	}
 	if asksForMore(r) {
 		var err error
@@ -78,7 +79,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	}
 	reply, err := prepare(r, func() (reply *body, err error) {
 		if reply, err = encode(); err == nil && download && ending == "csv" {
-			reply = newBody(append([]byte(byteOrderMark), reply.plain...))
+			reply = newBody(append([]byte(byteOrderMark), reply.text()...))
 		}
 		return reply, err
 	})
@@ -116,7 +117,7 @@ func (s *server) findRanking(name string, r *http.Request) (*ranking.Ranking, er
 		return nil, fail(http.StatusBadRequest, `%q is not an epoch; use its number, or "latest"`, name)
 	}
 	if hasRevision {
-		return s.Ledger.Revision(epoch, int(revision))
+		return s.revisionOf(epoch, int(revision))
 	}
 	return s.rankingOf(epoch)
 }

@@ -31,6 +31,17 @@ func (s *server) redactRanking(r ranking.Ranking) *ranking.Ranking {
 	return &r
 }
 
+// redactReaching gives a district's pointers the titles that a viewer would find in their revision.
+func (s *server) redactReaching(revision *ranking.Ranking, pointers []ranking.Reaching) []ranking.Reaching {
+	then := s.Ledger.RulesOf(revision.Epoch, revision.Revision)
+	pointers = slices.Clone(pointers)
+	for i, pointer := range pointers {
+		e, _ := revision.Find(pointer.ID)
+		pointers[i].Title = redactBy(then, e.Description).Title
+	}
+	return pointers
+}
+
 func (s *server) redactDescription(d ranking.Description) ranking.Description {
 	return redactBy(s.newestRules(), d)
 }

@@ -76,9 +76,11 @@ func writeJSON(w http.ResponseWriter, status int, v any) error {
 	return nil
 }
 
-func write(w http.ResponseWriter, status int, contentType string, body []byte) {
+func write(w http.ResponseWriter, status int, contentType string, pieces ...[]byte) {
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("Content-Length", strconv.Itoa(sizeOf(pieces)))
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // a reader that has gone cannot be told
+	for _, p := range pieces {
+		_, _ = w.Write(p) // a reader that has gone cannot be told
+	}
 }

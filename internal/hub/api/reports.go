@@ -43,7 +43,7 @@ func (s *server) getEventReports(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) published(epoch int64, revision int) bool {
-	_, err := s.Ledger.Revision(epoch, revision)
+	_, err := s.revisionOf(epoch, revision)
 	return err == nil
 }
 

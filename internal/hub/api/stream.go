@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/klauspost/compress/flate"
 
 	"crest/internal/hub/access"
 	"crest/internal/model/ranking"
@@ -26,34 +25,41 @@ type news struct {
 	lean    func() (*leanNews, error)
 }
 
-// streamedRanking is a ranking's event, by whether that is packed.
+// streamedRanking is a ranking's event, by whether that is packed. Its pieces are to be sent in order.
 type streamedRanking struct {
 	etag  string
-	event map[bool]func() []byte
+	event map[bool]func() [][]byte
 }
 
-// newStreamedRanking packs only the region's as tightly as can be, which takes several times as long. The districts are hundreds.
+// newStreamedRanking packs only the region's as tightly as can be. The districts are hundreds, and share most of their bytes.
 func newStreamedRanking(b *body, district string) *streamedRanking {
-	level := flate.DefaultCompression
-	if district == "" {
-		level = flate.BestCompression
-	}
-	plain := fmt.Appendf(nil, "event: ranking\ndata: %s\n", b.plain)
-	return &streamedRanking{b.etag, map[bool]func() []byte{
-		false: func() []byte { return plain }, true: sync.OnceValue(func() []byte { return packAt(level, plain, true) }),
-	}}
+	start, end := []byte("event: ranking\ndata: "), []byte("\n")
+	plain := slices.Concat([][]byte{start}, b.plain, [][]byte{end})
+	packed := sync.OnceValue(func() [][]byte {
+		if district == "" {
+			return [][]byte{deflate(tightCompressors, slices.Concat(plain...))}
+		}
+		return slices.Concat([][]byte{pack(start, true)}, b.deflated(), [][]byte{pack(end, true)})
+	})
+	return &streamedRanking{b.etag, map[bool]func() [][]byte{false: func() [][]byte { return plain }, true: packed}}
+}
+
+// after returns some earlier events, and then this one.
+func (r *streamedRanking) after(events []byte, packed bool) []byte {
+	return slices.Concat(append([][]byte{events}, r.event[packed]()...)...)
 }
 
 // newsNow has the ranking of a district, or of the region for "".
 func (s *server) newsNow(reader access.Holder, district string, fleet func() (*fleetNews, error)) (n *news, err error) {
+	var part *ranking.Ranking
 	latest := s.Ledger.Latest()
 	if latest != nil {
-		latest = s.streamedPartOf(latest, district, reader.Role.Redacted())
+		part, _ = s.partOf(latest, district) // A new district has no ranking yet.
 	}
-	n, summary := &news{}, s.summary(latest, reader)
+	n, summary := &news{}, s.summary(part, reader)
 	var photos [][]string
-	if latest != nil {
-		page := s.pageOf(latest, reader.Role.Redacted())
+	if part != nil {
+		page := s.pageOf(latest, part, reader.Role.Redacted())
 		photos = page.photos
 		if n.ranking, err = page.streamed(); err != nil {
 			return nil, err
@@ -62,20 +68,6 @@ func (s *server) newsNow(reader access.Holder, district string, fleet func() (*f
 	n.status = sync.OnceValues(func() ([]byte, error) { return json.Marshal(summary) })
 	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos, s.gravestFor(reader), fleet) })
 	return n, nil
-}
-
-// streamedPartOf is partOf for every pulse. It returns nil for a new district, which has no ranking yet.
-func (s *server) streamedPartOf(latest *ranking.Ranking, district string, redacted bool) *ranking.Ranking {
-	if district == "" {
-		return latest
-	}
-	key := pageKey{revisionKey{latest.Epoch, latest.Revision}, district, redacted}
-	part, isKept := s.streamedParts.Get(key)
-	if !isKept {
-		part, _ = s.partOf(latest, district, redacted)
-		s.streamedParts.Add(key, part)
-	}
-	return part
 }
 
 // withHolder adds that member to a JSON object.
@@ -97,7 +89,7 @@ func wholeTeller(holder access.Holder) teller {
 		}
 		events := fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(status, holder))
 		if n.ranking != nil && n.ranking.etag != sent {
-			events, sent = append(events, n.ranking.event[false]()...), n.ranking.etag
+			events, sent = n.ranking.after(events, false), n.ranking.etag
 		}
 		return events, nil
 	}

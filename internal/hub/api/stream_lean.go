@@ -1,17 +1,13 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/klauspost/compress/flate"
 
 	"crest/internal/hub/access"
 	"crest/internal/model/ranking"
@@ -116,39 +112,6 @@ func mergePatch(from, to map[string]any) map[string]any {
 	return patch
 }
 
-// gzipHeader begins a stream that has no end.
-var gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
-
-// Deflating so few bytes saves none.
-const tooShortToDeflate = 128
-
-// pack deflates events, if that is wanted, without reference to any before them. So all streams can send the same bytes, and none needs a compressor of its own.
-func pack(events []byte, wanted bool) []byte { return packAt(flate.DefaultCompression, events, wanted) }
-
-func packAt(level int, events []byte, wanted bool) []byte {
-	if !wanted {
-		return events
-	}
-	if len(events) <= tooShortToDeflate {
-		return appendStored(appendStored(nil, events), nil) // Some readers pass nothing on until an empty block.
-	}
-	var out bytes.Buffer
-	if len(events) <= onePacket { // A real compressor takes a megabyte to set up.
-		_ = flate.StatelessDeflate(&out, events, false, nil)
-		return out.Bytes()
-	}
-	z, _ := flate.NewWriter(&out, level) // Only a bad level fails, and a Buffer takes everything.
-	_, _ = z.Write(events)
-	_ = z.Flush()
-	return out.Bytes()
-}
-
-// appendStored adds a deflate block that holds data as it is.
-func appendStored(out, data []byte) []byte {
-	size := uint16(len(data))
-	return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(append(out, 0), size), ^size), data...)
-}
-
 // leanTeller gives the time only each minute, or if the hub's clock has jumped. A packet and its acknowledgement
 // cost more than the counts of calls in it, so it leaves out every other pulse that has nothing else.
 func leanTeller(holder access.Holder, packed bool) teller {
@@ -173,7 +136,7 @@ func leanTeller(holder access.Holder, packed bool) teller {
 			events = slices.Concat(gzipHeader, events)
 		}
 		if n.edition != known.edition && whole.ranking != nil {
-			events = slices.Concat(events, whole.ranking.event[packed]())
+			events = whole.ranking.after(events, packed)
 		}
 		known, sent = n.leanState, n.made
 		return events, nil

@@ -124,12 +124,9 @@ func (s *server) synopsisOf(epoch int64, revision int) (*synopsis, error) {
 	if kept, ok := s.synopses.Get(key); ok {
 		return kept, nil
 	}
-	r, isAtHand := s.rankings.Peek(key)
-	if !isAtHand {
-		var err error
-		if r, err = s.Ledger.Revision(epoch, revision); err != nil {
-			return nil, err
-		}
+	r, err := s.glanceAt(key)
+	if err != nil {
+		return nil, err
 	}
 	o := s.newSynopsis(r)
 	s.synopses.Add(key, o)

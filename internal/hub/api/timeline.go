@@ -37,7 +37,7 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 		}
 		return timelineOfCall(row, s.returnsOf(row))
 	})
-	f.head += string(incidents.plain)
+	f.head += string(incidents.text())
 	return s.export(w, r, f, unread, doubtful, all)
 }
 

@@ -26,19 +26,27 @@ type Reaching struct {
 
 // Of returns a district's ranking of the same revision. Its own missing cloudlets come first.
 func (r *Ranking) Of(d District) *Ranking {
-	own, others := []Missing{}, []Missing{}
-	for _, m := range r.Missing {
-		if slices.Contains(d.Missing, m.ID) {
-			own = append(own, m)
-		} else {
-			others = append(others, m)
-		}
-	}
 	return &Ranking{
 		District: d.ID, Epoch: r.Epoch, Revision: r.Revision, EndsAt: r.EndsAt, PublishedAt: r.PublishedAt,
-		Complete: r.Complete, Provisional: r.Provisional, Producers: r.Producers, Missing: append(own, others...), MovedWithout: r.MovedWithout,
+		Complete: r.Complete, Provisional: r.Provisional, Producers: r.Producers, Missing: withFirst(r.Missing, d.Missing), MovedWithout: r.MovedWithout,
 		InTransit: r.InTransit, Events: d.Events, LastKnown: d.LastKnown, Changes: d.Changes, Moved: d.Moved, Reaching: d.Reaching, Unresolved: d.Unresolved,
 	}
+}
+
+// withFirst returns the missing cloudlets, beginning with those that have one of some IDs. It is never nil.
+func withFirst(missing []Missing, ids []string) []Missing {
+	if len(ids) == 0 && missing != nil {
+		return slices.Clip(missing)
+	}
+	own, all := 0, make([]Missing, 0, len(missing))
+	for _, m := range missing {
+		if slices.Contains(ids, m.ID) {
+			all, own = slices.Insert(all, own, m), own+1
+		} else {
+			all = append(all, m)
+		}
+	}
+	return all
 }
 
 // OfDistrict is Of for one of r's Districts. It returns nil if r has none with that ID.
