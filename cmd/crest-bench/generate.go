@@ -67,6 +67,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, o *generate.Options) func() error {
 	flags.Float64Var(&o.Fitful, "fitful", 0, "fraction of cloudlets whose link is up for 30 s in ten minutes")
 	flags.Float64Var(&o.HubLine.InKbps, "hub-in-kbps", 0, "rate of each hub's line, inward")
 	flags.Float64Var(&o.HubLine.OutKbps, "hub-out-kbps", 0, "rate of each hub's line, outward")
+	flags.IntVar(&o.HubLine.QueueBytes, "hub-queue-bytes", 0, "what may wait for each hub's line (default: 262144 in the state and the region)")
 	flags.Float64Var(&o.Relatives, "relatives", 0, "fraction of an event's reporters whose pin is 15 to 150 km away")
 	flags.Float64Var(&o.WildFixes, "wild-fixes", 0, "fraction of pins with an accuracy of 20 to 120 km")
 	flags.Float64Var(&o.Chatter, "chatter", 0, "fraction of reports that are chatter, beside the usual share of the rest")

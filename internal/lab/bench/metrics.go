@@ -225,28 +225,35 @@ func (r *record) addPhotos(m *metrics) {
 // the time to settle counts as that time, and as short.
 func (r *record) photoDelays(n int) (delays []time.Duration, short int) {
 	for _, e := range r.timed() {
-		first, ok := r.covering(e)
-		if !ok {
-			continue
-		}
-		var waits []time.Duration
-		for _, event := range first.Events {
-			stayed := slices.ContainsFunc(e.newest().Events, func(later ranking.Event) bool { return later.ID == event.ID })
-			if !stayed || r.available[eventKey{e.Number, event.ID}] < n {
-				continue
-			}
-			wait := r.settle
-			if times := e.PhotosAt[event.ID]; len(times) >= n {
-				wait = min(wait, times[n-1].Sub(r.end(e.Number)))
-			}
+		waits := r.photoWaits(e, n)
+		for _, wait := range waits {
 			if wait == r.settle {
 				short++
 			}
-			waits = append(waits, wait)
 		}
 		if len(waits) > 0 {
 			delays = append(delays, slices.Max(waits))
 		}
 	}
 	return delays, short
+}
+
+// photoWaits is photoDelays for each event of one epoch.
+func (r *record) photoWaits(e *epochRecord, n int) (waits []time.Duration) {
+	first, ok := r.covering(e)
+	if !ok {
+		return nil
+	}
+	for _, event := range first.Events {
+		stayed := slices.ContainsFunc(e.newest().Events, func(later ranking.Event) bool { return later.ID == event.ID })
+		if !stayed || r.available[eventKey{e.Number, event.ID}] < n {
+			continue
+		}
+		wait := r.settle
+		if times := e.PhotosAt[event.ID]; len(times) >= n {
+			wait = min(wait, times[n-1].Sub(r.end(e.Number)))
+		}
+		waits = append(waits, wait)
+	}
+	return waits
 }

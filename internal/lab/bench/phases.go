@@ -51,7 +51,7 @@ func (g *gathering) explain() (lines []string) {
 	for _, e := range g.rec.timed() {
 		if t := g.trace(e); t != nil {
 			lines = append(lines, fmt.Sprintf("Epoch %d, revision %d, by %s, in ms after the cut:", e.Number-g.rec.epochs[0].Number+1, t.seen.Revision, t.leader.Node))
-			lines = slices.Concat(lines, t.phases(e), t.shares(), t.last())
+			lines = slices.Concat(lines, t.phases(e), t.outcome(e), t.shares(), t.last())
 		}
 	}
 	return lines
@@ -189,6 +189,23 @@ func (t *epochTrace) phases(e *epochRecord) (lines []string) {
 	once("committed", t.step.Committed)
 	add("read at a hub", read)
 	add("districts read", districts)
+	photos := phase{}
+	for i, wait := range t.rec.photoWaits(e, 1) {
+		photos[fmt.Sprint(i)] = wait.Milliseconds()
+	}
+	add("a first photo", photos)
+	return lines
+}
+
+// outcome describes the epoch's first ranking, which may have lacked cloudlets, and what the epoch cost each hub.
+func (t *epochTrace) outcome(e *epochRecord) (lines []string) {
+	first, cut := e.Revisions[0], time.UnixMilli(t.end)
+	lines = append(lines, fmt.Sprintf("  the first of %d revisions was read at %d, and lacked %d healthy cloudlets",
+		e.newest().Revision, first.At.Sub(cut).Milliseconds(), len(t.rec.uncovered(first))))
+	for _, h := range t.hubs {
+		lines = append(lines, fmt.Sprintf("  %s used %.0f CPU-s, from half an epoch before the cut until half after",
+			h.Node, h.Hub.Usage.cpuBetween(cut.Add(-t.rec.epoch/2), cut.Add(t.rec.epoch/2))))
+	}
 	return lines
 }
 
