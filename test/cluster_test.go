@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -20,33 +19,6 @@ import (
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/cluster/clustertest"
 )
-
-// built is the one binary that all the tests run.
-var built struct {
-	sync.Mutex
-	dir string
-}
-
-func TestMain(m *testing.M) {
-	var err error
-	if built.dir, err = os.MkdirTemp("", "crest-test-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(built.dir)
-	m.Run()
-}
-
-func program(t testing.TB) string {
-	built.Lock()
-	defer built.Unlock()
-	path := filepath.Join(built.dir, "crest")
-	if _, err := os.Stat(path); err != nil {
-		if err := os.Rename(clustertest.Build(t), path); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return path
-}
 
 // running is a cluster with 1 s epochs in which every report counts 1.
 type running struct {
@@ -67,7 +39,7 @@ func start(t *testing.T, cloudlets int) *running {
 // lay runs crest init with the given flags.
 func lay(t testing.TB, cloudlets int, flags ...string) *running {
 	t.Helper()
-	r := &running{t: t, program: program(t)}
+	r := &running{t: t, program: clustertest.Build(t)}
 	dir := t.TempDir()
 	var producers []string
 	for i := range cloudlets {

@@ -15,6 +15,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/ops/cluster/clustertest"
 )
 
 var (
@@ -135,7 +136,7 @@ func TestAPositionIsReadWhereverItIsPut(t *testing.T) {
 
 func TestRankAndReadFindThePositionInAFilesPhoto(t *testing.T) {
 	t.Parallel()
-	r, dir := &running{t: t, program: program(t)}, t.TempDir()
+	r, dir := &running{t: t, program: clustertest.Build(t)}, t.TempDir()
 	photo, err := os.ReadFile("testdata/geotagged.jpg")
 	r.must(err)
 	r.must(os.WriteFile(filepath.Join(dir, "roof.jpg"), photo, 0o600))

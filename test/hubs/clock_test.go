@@ -9,18 +9,12 @@ import (
 	"time"
 
 	"crest/internal/lab/bench/wallclock"
+	"crest/internal/lab/bench/wallclock/wallclocktest"
 	"crest/internal/model/ranking"
-	"crest/internal/ops/cluster/clustertest"
 )
 
 // buildSettable builds a crest whose wall clock a test can set.
-func buildSettable(t testing.TB) string {
-	program := clustertest.Build(t)
-	if err := wallclock.Build(t.Context(), "crest/cmd/crest", program); err != nil {
-		t.Fatal(err)
-	}
-	return program
-}
+func buildSettable(t testing.TB) string { return wallclocktest.Build(t) }
 
 // wallClock is that of all the hubs, as if one time server set them.
 func (r *rig) wallClock() wallclock.Clock {

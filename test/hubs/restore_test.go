@@ -211,10 +211,11 @@ func fadedBeforeRestore(r *rig) {
 	r.verify()
 }
 
-// imageWithNoNewEvent loses only rankings, of which the cloudlets' memos say nothing.
+// imageWithNoNewEvent loses only rankings. An announcement would be more: the hub would then begin anew, and rank no lost epoch again.
 // The rig fails the test if one of their numbers is given to another.
 func imageWithNoNewEvent(r *rig) {
 	event := r.report(0, "Pelican Bridge is down")
+	r.settle(0)
 	r.kill(0)
 	witness := witnessOf(r.layout.Hubs[0])
 	diskImage, witnessImage := r.copyDisk(0), r.copyOf(witness)

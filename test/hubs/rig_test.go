@@ -25,6 +25,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
+	"crest/internal/ops/cluster/clustertest"
 	"crest/internal/ops/rehearsal"
 )
 
@@ -79,8 +80,8 @@ func startAhead(t testing.TB, program string, hubs int, ahead time.Duration, fla
 		watching.Wait()
 		r.nodes.Stop()
 		for _, hub := range r.nodes.Hubs {
-			if log, _ := os.ReadFile(hub.Log); t.Failed() {
-				t.Logf("%s:\n%s", hub.ID, log[max(0, len(log)-5000):])
+			if t.Failed() {
+				t.Logf("%s:\n%s", hub.ID, clustertest.Gist(hub.Log))
 			}
 		}
 	})
@@ -210,6 +211,21 @@ func (r *rig) await(hub int, wanted func(*ranking.Ranking) bool) (latest *rankin
 	})
 	r.must(r.note(latest))
 	return latest
+}
+
+// settle returns once every epoch so far has a complete ranking. A cloudlet that is slow, as at the
+// start, leaves partial ones behind. Their revisions may announce an event as late, well after it is ranked.
+func (r *rig) settle(hub int) {
+	r.Helper()
+	last := r.await(hub, complete).Epoch
+	steps, err := r.clients[hub].Steps(r.Context())
+	r.must(err)
+	for epoch := steps.Steps[0].Epoch; epoch < last; epoch++ {
+		r.until(fmt.Sprint("epoch ", epoch, " is complete"), func(ctx context.Context) bool {
+			past, err := r.clients[hub].Ranking(ctx, epoch)
+			return err == nil && past.Complete
+		})
+	}
 }
 
 // send has a dozen people report an event at a latitude of its own.

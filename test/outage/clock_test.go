@@ -1,21 +1,18 @@
 package outage
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
 	"crest/internal/lab/bench/wallclock"
+	"crest/internal/lab/bench/wallclock/wallclocktest"
 )
 
 func TestARunningHubIgnoresAJumpOfItsClock(t *testing.T) {
 	t.Parallel()
 	hub := program
 	if !testing.Short() && !wallclock.Settable(program) {
-		hub = filepath.Join(t.TempDir(), "crest")
-		if err := wallclock.Build(t.Context(), "crest/cmd/crest", hub); err != nil {
-			t.Fatal(err)
-		}
+		hub = wallclocktest.Build(t)
 	}
 	for _, jump := range []time.Duration{24 * time.Hour, 10 * time.Minute, -24 * time.Hour} {
 		t.Run(jump.String(), func(t *testing.T) {

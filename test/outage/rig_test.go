@@ -20,6 +20,7 @@ import (
 
 	"crest/internal/lab/bench/wallclock"
 	"crest/internal/ops/cluster"
+	"crest/internal/ops/cluster/clustertest"
 	"crest/internal/ops/netem"
 	"crest/internal/ops/rehearsal"
 )
@@ -34,28 +35,12 @@ func TestMain(m *testing.M) {
 	_ = flag.Set("test.parallel", fmt.Sprint(max(10, runtime.GOMAXPROCS(0)))) // the flag exists
 	flag.Parse()
 	if program == "" && !testing.Short() {
-		dir, err := os.MkdirTemp("", "crest-outage-")
-		if err != nil {
-			log.Panic(err)
-		}
-		defer os.RemoveAll(dir)
-		if program, err = build(dir); err != nil {
+		var err error
+		if program, err = clustertest.Cached(); err != nil {
 			log.Panic(err)
 		}
 	}
 	m.Run()
-}
-
-func build(dir string) (string, error) {
-	// go test reuses a result until something that the test itself read changes.
-	for _, source := range []string{"../../cmd", "../../internal"} {
-		_ = filepath.WalkDir(source, func(string, os.DirEntry, error) error { return nil })
-	}
-	path := filepath.Join(dir, "crest")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "crest/cmd/crest").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build crest: %w\n%s", err, out)
-	}
-	return path, nil
 }
 
 // plan describes a cluster of three cloudlets. Its zero value has one hub, 1 s
@@ -160,8 +145,7 @@ func (r *rig) finish() {
 	_, latest := r.request(http.MethodGet, "/v1/rankings/latest", "")
 	_, changes := r.request(http.MethodGet, "/v1/changes?after=0", "")
 	r.nodes.Stop()
-	said, _ := os.ReadFile(r.nodes.Hubs[r.hub].Log)
-	r.Logf("latest: %.2500s\nchanges: %.2500s\nthe hub's log ends:\n%s", latest, changes, said[max(0, len(said)-1500):])
+	r.Logf("latest: %.2500s\nchanges: %.2500s\nthe hub's log ends:\n%s", latest, changes, clustertest.Gist(r.nodes.Hubs[r.hub].Log))
 }
 
 func (r *rig) must(err error) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/lab/bench/wallclock"
+	"crest/internal/lab/bench/wallclock/wallclocktest"
 	"crest/internal/lab/history"
 	"crest/internal/ops/cluster/clustertest"
 )
@@ -29,11 +29,8 @@ func TestShortRun(t *testing.T) {
 func TestEveryKindOfFault(t *testing.T) {
 	takeTurn(t)
 	spec := Cluster{
-		Crest: filepath.Join(t.TempDir(), "crest"), Dir: t.TempDir(), Hubs: 3, Cloudlets: 5, Mirrors: 2, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
+		Crest: wallclocktest.Build(t), Dir: t.TempDir(), Hubs: 3, Cloudlets: 5, Mirrors: 2, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: FaultKinds(), Once: true,
-	}
-	if err := wallclock.Build(t.Context(), "crest/cmd/crest", spec.Crest); err != nil {
-		t.Fatal(err)
 	}
 	load := Load{Seed: 1, For: 30 * time.Second, Rate: 40, Denials: 0.04, Splits: true, Skew: 2 * time.Second, Slack: 5 * time.Minute}
 	record, verdict := mustKeep(t, spec, load)

@@ -57,23 +57,36 @@ func init() {
 
 // Build compiles a main package to the file out, with a clock that can be set. It is stripped, as a release is.
 func Build(ctx context.Context, pkg, out string, linkerFlags ...string) error {
-	root, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
-	if err != nil {
-		return fmt.Errorf("go env: %w; install Go", err)
-	}
-	source := filepath.Join(string(bytes.TrimSpace(root)), "src", "time")
-	original, err := os.ReadFile(filepath.Join(source, "time.go"))
-	if err != nil {
-		return err
-	}
-	if !bytes.Contains(original, []byte(now)) {
-		return errors.New("this version of Go has another time.Now; update package wallclock")
-	}
 	dir, err := os.MkdirTemp("", "crest-wallclock-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	flags, err := Flags(ctx, dir, linkerFlags...)
+	if err != nil {
+		return err
+	}
+	build := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-buildvcs=false", "-o", out}, flags, []string{pkg})...)
+	if messages, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w: %s; run this in crest's source folder", err, bytes.TrimSpace(messages))
+	}
+	return nil
+}
+
+// Flags returns those that Build gives to go build. They name files that it writes to dir.
+func Flags(ctx context.Context, dir string, linkerFlags ...string) ([]string, error) {
+	root, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
+	if err != nil {
+		return nil, fmt.Errorf("go env: %w; install Go", err)
+	}
+	source := filepath.Join(string(bytes.TrimSpace(root)), "src", "time")
+	original, err := os.ReadFile(filepath.Join(source, "time.go"))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Contains(original, []byte(now)) {
+		return nil, errors.New("this version of Go has another time.Now; update package wallclock")
+	}
 	replace := map[string]string{}
 	for name, text := range map[string][]byte{
 		"time.go":    bytes.Replace(original, []byte(now), []byte(now+"\tsec, nsec = shifted(sec, nsec)\n"), 1),
@@ -83,15 +96,9 @@ func Build(ctx context.Context, pkg, out string, linkerFlags ...string) error {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), text, 0o600))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // it holds only strings
-	if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600)); err != nil {
-		return err
-	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", tag, "-ldflags", "-s -w "+strings.Join(linkerFlags, " "),
-		"-overlay", filepath.Join(dir, "overlay.json"), "-o", out, pkg)
-	if messages, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w: %s; run this in crest's source folder", err, bytes.TrimSpace(messages))
-	}
-	return nil
+	index := filepath.Join(dir, "overlay.json")
+	flags := []string{"-tags", tag, "-ldflags", "-s -w " + strings.Join(linkerFlags, " "), "-overlay", index}
+	return flags, errors.Join(err, os.WriteFile(index, overlay, 0o600))
 }
 
 // Settable reports whether Build made the program.
