@@ -17,16 +17,15 @@ import (
 )
 
 // After a second of silence, TCP sends only 14 KB in the first round trip, and twice as much in each next one. A region's ranking
-// would take four round trips to reach a far hub. So entries go there over a bundle of connections, in frames that take turns:
+// would take four round trips to reach a far hub, and two more for a lost packet. So entries go there over a bundle of connections,
+// in frames that take turns, and so do their answers:
 //
 //	first on each connection: bundleMark, the bundle's ID, the connection's index, their count
-//	a frame: its length in two bytes, and then its data
+//	then frames, each after its frameHead (stripe.go)
 
 const (
-	// bundleWidth fills 2 Mbit/s over a round trip of 600 ms.
-	bundleWidth = 12
-	// A frame has at most largestFrame, which fits that first round trip. It has at least smallestFrame unless it ends a write.
-	smallestFrame, largestFrame = 1400, 13_000
+	// bundleWidth fills 2 Mbit/s over a round trip of 600 ms, besides the spare frames.
+	bundleWidth = 12 + mostSpares
 	// bundleMark begins none of Raft's requests.
 	bundleMark = 0xff
 	// bundleSuffix, after a hub's ID, asks Dial for a bundle.
@@ -43,12 +42,56 @@ func (n *Network) CanBundle(hub raft.ServerAddress) bool {
 	return n.Spare.IsScarce() && n.warmTo(string(hub)).count.Load() >= bundleWidth*2/3
 }
 
-// bundle is one stream over several connections. The embedded one is the first.
+// bundle is one stream over several connections, which does not wait for one that is held up. The embedded one is the first.
 type bundle struct {
 	net.Conn
 	conns []net.Conn
-	// reading and writing count the frames. unread is what is left of the one that is being read.
-	reading, writing, unread int
+	// stripes and frames count those that have been written.
+	stripes uint32
+	frames  int
+	// received has what the other end has written.
+	received net.Conn
+}
+
+func newBundle(conns []net.Conn) *bundle {
+	received, assembled := net.Pipe()
+	go assemble(conns, assembled)
+	return &bundle{Conn: conns[0], conns: conns, received: received}
+}
+
+// assemble writes the stream that some connections carry, until one of them fails or all have ended. It reads no further while
+// that write waits. Nor does it hold more than the sockets do, since the other end stops once any connection's buffer is full.
+func assemble(conns []net.Conn, to net.Conn) {
+	defer to.Close()
+	var (
+		reading sync.WaitGroup
+		adding  sync.Mutex
+		all     stripes
+	)
+	add := func(f frame) error {
+		adding.Lock()
+		defer adding.Unlock()
+		ready, err := all.add(f)
+		if len(ready) > 0 {
+			_, err = to.Write(ready)
+		}
+		return err
+	}
+	for _, conn := range conns {
+		reading.Go(func() {
+			var err error
+			for err == nil {
+				var f frame
+				if f, err = readFrame(conn); err == nil {
+					err = add(f)
+				}
+			}
+			if !errors.Is(err, io.EOF) {
+				to.Close()
+			}
+		})
+	}
+	reading.Wait()
 }
 
 func (s streams) openBundle(ctx context.Context, address string) (net.Conn, error) {
@@ -69,7 +112,7 @@ func (s streams) openBundle(ctx context.Context, address string) (net.Conn, erro
 }
 
 func beginBundle(conns []net.Conn) (net.Conn, error) {
-	b, id := &bundle{Conn: conns[0], conns: conns}, bundleID{}
+	b, id := newBundle(conns), bundleID{}
 	_, _ = rand.Read(id[:]) // never fails
 	for i, conn := range conns {
 		if _, err := conn.Write(slices.Concat([]byte{bundleMark}, id[:], []byte{byte(i), byte(len(conns))})); err != nil {
@@ -80,27 +123,22 @@ func beginBundle(conns []net.Conn) (net.Conn, error) {
 }
 
 func (b *bundle) Write(data []byte) (written int, _ error) {
-	for frame := range slices.Chunk(data, min(max(len(data)/len(b.conns)+1, smallestFrame), largestFrame)) {
-		if _, err := b.conns[b.writing%len(b.conns)].Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(frame))), frame...)); err != nil {
-			return written, err
+	for stripe := range slices.Chunk(data, mostNeeded(len(b.conns))*largestFrame) {
+		for _, f := range cut(b.stripes, stripe, len(b.conns)) {
+			if _, err := b.conns[b.frames%len(b.conns)].Write(f.encode()); err != nil {
+				return written, err
+			}
+			b.frames++
 		}
-		b.writing, written = b.writing+1, written+len(frame)
+		b.stripes, written = b.stripes+1, written+len(stripe)
 	}
 	return written, nil
 }
 
 func (b *bundle) Read(data []byte) (int, error) {
-	conn := b.conns[b.reading%len(b.conns)]
-	if b.unread == 0 {
-		var size uint16
-		if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
-			return 0, err
-		}
-		b.unread = int(size)
-	}
-	n, err := conn.Read(data[:min(len(data), b.unread)])
-	if b.unread -= n; b.unread == 0 {
-		b.reading++
+	n, err := b.received.Read(data)
+	if errors.Is(err, io.ErrClosedPipe) {
+		err = net.ErrClosed
 	}
 	return n, err
 }
@@ -112,14 +150,15 @@ func (b *bundle) each(do func(net.Conn) error) (err error) {
 	return err
 }
 
-func (b *bundle) Close() error { return b.each(net.Conn.Close) }
+func (b *bundle) Close() error { return errors.Join(b.received.Close(), b.each(net.Conn.Close)) }
 
 func (b *bundle) SetDeadline(t time.Time) error {
-	return b.each(func(c net.Conn) error { return c.SetDeadline(t) })
+	return errors.Join(b.SetReadDeadline(t), b.SetWriteDeadline(t))
 }
 
 func (b *bundle) SetReadDeadline(t time.Time) error {
-	return b.each(func(c net.Conn) error { return c.SetReadDeadline(t) })
+	_ = b.received.SetReadDeadline(t) // It fails only once the stream has ended, which Read reports.
+	return nil
 }
 
 func (b *bundle) SetWriteDeadline(t time.Time) error {
@@ -162,7 +201,7 @@ func (a *assembly) sort(conn net.Conn) (net.Conn, error) {
 		return nil, nil //nolint:nilnil // The last to come returns them all.
 	}
 	delete(a.partial, head.ID)
-	return &bundle{Conn: conns[0], conns: conns}, nil
+	return newBundle(conns), nil
 }
 
 func (a *assembly) giveUp(id bundleID) {
