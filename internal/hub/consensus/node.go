@@ -149,7 +149,7 @@ func New(o Options) *Node {
 func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { n.Network.ForEach(ctx, n.follow); return nil })
-	group.Go(func() error { return n.machine.watch(ctx) })
+	group.Go(func() error { return n.watchMachine(ctx) })
 	group.Go(func() error { return n.giveWay(ctx) })
 	group.Go(func() error { return n.watchShutOut(ctx) })
 	group.Go(func() error {

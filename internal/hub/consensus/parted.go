@@ -145,6 +145,22 @@ func (n *Node) giveWay(ctx context.Context) error {
 	}
 }
 
+// watchMachine ends with the machine's failure. But the leader's entries may come before its lineage does, and a step of theirs
+// does not follow from a ledger that has parted. So that failure leaves giveWay its time, while any hub contradicts this one.
+func (n *Node) watchMachine(ctx context.Context) error {
+	err := n.machine.watch(ctx)
+	contradicts := func(id string) bool {
+		_ = n.poll(ctx, id) // A hub that does not answer contradicts nothing.
+		return n.Ledger.Contradicts(n.stateOf(id).Lineage)
+	}
+	for until := time.Now().Add(deferFor); errors.Is(err, ledger.ErrUnreadableStep) && time.Now().Before(until) && slices.ContainsFunc(n.Network.Others(), contradicts); {
+		if !sleep.For(ctx, pollGap) {
+			return nil
+		}
+	}
+	return err
+}
+
 // recall makes the witness cover a parted ledger, and a leader start again from it.
 func (n *Node) recall(reach ledger.Reach) (struct{}, error) {
 	slog.Error("another hub held decisions that the cluster went on without, as after a hub is put back from an image")

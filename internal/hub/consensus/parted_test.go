@@ -66,6 +66,20 @@ func TestAHubThatTheOthersWentOnWithoutHandsOverItsReachAndGivesWay(t *testing.T
 	}
 }
 
+func TestAStepThatDoesNotFollowEndsOnlyAHubThatHasNotParted(t *testing.T) {
+	t.Parallel()
+	for want, hubs := range map[error][]*config.Hub{ErrParted: forgetful(t), ledger.ErrUnreadableStep: stopped(t)} {
+		publish(t, startAll(t, hubs[1:]), 11)
+		n := open(t, hubs[0])
+		n.machine.halt(ledger.ErrUnreadableStep)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := run(ctx, n); !errors.Is(err, want) {
+			t.Errorf("it ends with %q, and not with %q", err, want)
+		}
+	}
+}
+
 func TestAHubWhoseFilesAreCopiedBackInPlaceWaitsForTheHubThatKnowsMore(t *testing.T) {
 	t.Parallel()
 	hubs := putBackBy(t, func(t testing.TB, file string) func() { return durabletest.Backup(t, filepath.Dir(file)) })

@@ -23,7 +23,8 @@ import (
 // After these errors, a hub cannot follow the others.
 var (
 	errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
-	errUnreadableStep = errors.New("the ledger was given a step that does not follow from its last")
+	// ErrUnreadableStep is also what a ledger that has parted makes of the others' steps.
+	ErrUnreadableStep = errors.New("the ledger was given a step that does not follow from its last")
 )
 
 // command is one change to the ledger. Beside the first seven, exactly one field is set.

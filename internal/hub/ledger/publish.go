@@ -176,7 +176,7 @@ func unreadable(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w; %s", errUnreadableStep, cause, remedy)
+	return fmt.Errorf("%w: %w; %s", ErrUnreadableStep, cause, remedy)
 }
 
 // effectOf completes a step's fact, and returns its effect but for how its parts are stored.

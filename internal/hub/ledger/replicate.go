@@ -131,7 +131,7 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	if isOwn {
 		own.outcome.Store(&outcome{e, err})
 	}
-	if errors.Is(err, errUnknownCommand) || errors.Is(err, errUnreadableStep) {
+	if errors.Is(err, errUnknownCommand) || errors.Is(err, ErrUnreadableStep) {
 		return err
 	}
 	return l.Err()
