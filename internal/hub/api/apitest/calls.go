@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"crest/internal/hub/calls"
 	"crest/internal/hub/inquiry"
@@ -33,11 +34,14 @@ func Attic(seq uint64) call.Call {
 	}
 }
 
-// Call commits a cloudlet's calls.
+// Call commits a cloudlet's calls, and waits until they are rows.
 func (h *Hub) Call(producer string, batch ...call.Call) {
 	h.t.Helper()
 	_, err := h.Ledger.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: producer, Batch: call.Batch{Calls: batch}}}})
 	must(h.t, err)
+	if h.Calls != nil {
+		must(h.t, h.Calls.CatchUp(h.t.Context(), time.Minute))
+	}
 }
 
 // album gives each of p0's calls two photos. No other cloudlet answers.
