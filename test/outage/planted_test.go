@@ -33,7 +33,8 @@ func (r *rig) plantAt(nodes []cluster.Node, file, function, statement string) {
 	}})
 	r.must(err)
 	planted := filepath.Join(r.TempDir(), "crest")
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", r.write("overlay.json", string(overlay)), "-o", planted, "crest/cmd/crest")
+	// Other tests' clusters are running.
+	build := exec.Command("nice", "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", r.write("overlay.json", string(overlay)), "-o", planted, "crest/cmd/crest")
 	if out, err := build.CombinedOutput(); err != nil {
 		r.Fatalf("build: %v\n%s", err, out)
 	}

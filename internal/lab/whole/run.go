@@ -12,28 +12,37 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"crest/internal/base/sleep"
 )
 
 // Run plays a scenario in a process of its own. Progress is told of each fault, and may be nil.
 func (sim Simulator) Run(ctx context.Context, s Scenario, progress io.Writer) (o Outcome) {
 	input, _ := json.Marshal(s) // it holds only plain values
 	var said strings.Builder
-	if s.Bench == nil {
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, s.patience())
-		defer cancel()
-	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	cmd := exec.CommandContext(ctx, string(sim))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // Go then prints where it is.
 	if cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &said; progress != nil {
 		cmd.Stderr = io.MultiWriter(&said, progress)
 	}
-	output, err := cmd.Output()
+	var output bytes.Buffer
+	cmd.Stdout = &output
+	err := cmd.Start()
 	if err == nil {
-		err = json.Unmarshal(output, &o)
+		if s.Bench == nil {
+			go func() { end(awaitCPU(ctx, cmd.Process.Pid, s.patience())) }()
+		}
+		err = cmd.Wait()
 	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		o.Failure = fmt.Sprintf("it still ran after %v, so some code may loop without waiting. It was in %s", s.patience(), whereItRan(said.String()))
+	if err == nil {
+		err = json.Unmarshal(output.Bytes(), &o)
+	}
+	if errors.Is(context.Cause(ctx), errStillRuns) {
+		o.Failure = fmt.Sprintf("it still ran after %v of CPU time, so some code may loop without waiting. It was in %s", s.patience(), whereItRan(said.String()))
 	} else if err != nil {
 		o.Failure = fmt.Sprintf("the simulator ended with %v: %s", err, lastWords(said.String()))
 	}
@@ -43,7 +52,21 @@ func (sim Simulator) Run(ctx context.Context, s Scenario, progress io.Writer) (o
 	return o
 }
 
-// patience is about ten times the real time that a torture needs.
+var errStillRuns = errors.New("the simulator still runs")
+
+// awaitCPU returns errStillRuns once a process has computed for some time, or has been there for six times as long. A busy machine is no fault of its.
+func awaitCPU(ctx context.Context, pid int, limit time.Duration) error {
+	for began := time.Now(); sleep.For(ctx, time.Second); {
+		var used unix.Timespec
+		_ = unix.ClockGettime(int32(^pid<<3|2), &used) // as clock_getcpuclockid does; a process that has ended has used none
+		if time.Duration(used.Nano()) > limit || time.Since(began) > 6*limit {
+			return errStillRuns
+		}
+	}
+	return nil
+}
+
+// patience is about ten times the CPU time that a torture needs.
 func (s Scenario) patience() time.Duration {
 	size := float64(s.Load.For/s.Cluster.Epoch) / UsualEpochs * float64(s.Cluster.Cloudlets) / 5
 	return time.Duration(max(size, 1) * float64(10*time.Minute))
