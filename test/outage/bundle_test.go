@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"crest/internal/model/report"
 )
 
 // That a ranking has counted a plea does not show that the hubs have its call.
@@ -12,7 +14,7 @@ func TestAHubPassesOnABundlesPleaThatHasLeftTheWindow(t *testing.T) {
 	r := start(t, plan{window: "2"})
 	r.settled()
 	r.call(household(0, attic))
-	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	counted := r.awaitAny("the plea counts", func(p published) bool { return len(p.Events) > 0 })
 	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+4 })
 	cut(r, far)
 	bundle := filepath.Join(t.TempDir(), "p2.zip")
@@ -26,10 +28,8 @@ func TestAHubPassesOnABundlesPleaThatHasLeftTheWindow(t *testing.T) {
 func TestAHubLeavesOutABundlesLapsedReportsOfNoCaller(t *testing.T) {
 	r := start(t, plan{window: "2"})
 	r.settled()
-	for n, text := range []string{attic, "The power is out", "The power is out"} {
-		r.call(household(n/2, text))
-	}
-	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	saveAtOnce(r, far, []report.Report{household(0, attic), household(0, "The power is out"), household(1, "The power is out")})
+	counted := r.awaitAny("the plea counts", func(p published) bool { return len(p.Events) > 0 })
 	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+5 })
 	cut(r, far)
 	bundle := filepath.Join(t.TempDir(), "p2.zip")
@@ -45,7 +45,7 @@ func TestABundleBringsAnOldCallsPhotoFromAMachineThatHasBeenReplaced(t *testing.
 	r.settled()
 	r.send(far, scene{attic, depot.lat, depot.lon}, "ana", true)
 	id := r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 }).Calls[0].ID
-	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	counted := r.awaitAny("the plea counts", func(p published) bool { return len(p.Events) > 0 })
 	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+4 })
 	kill(r, far)
 	bundle := filepath.Join(t.TempDir(), "p2.zip")

@@ -6,6 +6,7 @@ import (
 )
 
 func (r *rig) closeMarketIncident() (path string, reporters []string) {
+	r.settled() // or they could leave the window while the cluster starts
 	reporters = r.tell(near, market, 6)
 	closed := r.await("the fire is ranked", func(p published) bool { return p.at(market).Reporters == 6 })
 	path = "/v1/incidents/" + closed.at(market).ID

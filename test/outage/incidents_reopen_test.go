@@ -7,6 +7,7 @@ import (
 
 func TestFewerButNewReportersReopenAClosedIncident(t *testing.T) {
 	r := start(t, plan{window: "8"})
+	r.settled()
 	r.tellAtOnce(near, market, 40)
 	closed := r.await("the fire is ranked", func(p published) bool { return p.at(market).Reporters == 40 })
 	path := "/v1/incidents/" + closed.at(market).ID

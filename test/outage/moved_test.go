@@ -55,9 +55,10 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 
 func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	r := start(t, plan{window: "4"})
+	r.settled()
 	reporters := r.tell(far, chapel, 8)
 	r.tell(near, depot, 10)
-	id := r.ranked(chapel)[0]
+	id := r.awaitAny("the chapel is ranked", func(p published) bool { return p.at(chapel).ID != "" }).at(chapel).ID
 	// Earlier reporters are those of the ruling's window, and the wait for a ranking can outlast so short a one.
 	for _, reporter := range reporters {
 		r.send(far, chapel, reporter, false)
@@ -65,7 +66,7 @@ func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	r.rule("resolve", id)
 	r.wantClosed()
 	closedIn := r.settled().Epoch
-	r.await("the closed reports have faded", func(p published) bool { return p.Epoch > closedIn+4 })
+	faded := r.await("the closed reports have faded", func(p published) bool { return p.Epoch > closedIn+4 })
 	home := r.layout.Cloudlets[far].ID
 	r.crest("retire", home)
 	for _, reporter := range reporters {
@@ -75,7 +76,7 @@ func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, home).Output()
 	r.must(err)
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
-	counted := r.await("the copies count", func(p published) bool { return len(p.Totals) > 0 })
+	counted := r.awaitAny("the copies count", func(p published) bool { return p.Epoch > faded.Epoch && len(p.Totals) > 0 })
 	for _, p := range []published{counted, r.settled()} {
 		if event := p.at(chapel); event.ID != "" {
 			t.Errorf("%s was resolved, and its earlier reporters have it ranked as %s", id, event.ID)

@@ -399,8 +399,15 @@ func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {
 				r.until("the purge has reached every node", func() bool {
 					return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 0
 				})
+				var left map[string]string
+				defer func() {
+					if len(left) > 0 {
+						t.Logf("there is still %q", left)
+					}
+				}()
 				r.until("no file holds anything of the drill", func() bool {
-					return len(holds(filepath.Join(r.layout.Dir, "state"), secret, phone[3:], "Harbor Market", "boat sent", "\xff\xd8\xff\xdb")) == 0
+					left = holds(filepath.Join(r.layout.Dir, "state"), secret, phone[3:], "Harbor Market", "boat sent", "\xff\xd8\xff\xdb")
+					return len(left) == 0
 				})
 				r.wantText("/v1/operations/Spring%20drill/calls", "has been purged")
 				r.wantCalls(map[string]call.State{real: call.Open})

@@ -44,6 +44,16 @@ func (r *rig) await(what string, wanted func(published) bool) (p published) {
 	return p
 }
 
+// awaitAny returns the first ranking of any epoch that is as wanted. What lasts only a short window may never be in
+// the latest one: a hub that is behind publishes several at once, and a slow cloudlet is counted by revisions.
+func (r *rig) awaitAny(what string, wanted func(published) bool) (p published) {
+	r.Helper()
+	r.until(what, func() bool {
+		return slices.ContainsFunc(r.history(0), func(one published) bool { p = one; return wanted(p) })
+	})
+	return p
+}
+
 func (r *rig) without(cloudlet int) published {
 	r.Helper()
 	id := r.layout.Cloudlets[cloudlet].ID

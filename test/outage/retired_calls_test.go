@@ -12,9 +12,11 @@ func TestARetiredCloudletStillSendsTheCallsAndPossiblePleasThatWaitThere(t *test
 	const pleas, possible = 400, 80
 	r := start(t, plan{slowKbps: 32})
 	r.settled()
+	var unwell []report.Report
 	for n := range possible {
-		r.call(report.Report{Reporter: fmt.Sprint("unwell-", n), Text: "I feel dizzy"})
+		unwell = append(unwell, report.Report{Reporter: fmt.Sprint("unwell-", n), Text: "I feel dizzy"})
 	}
+	saveAtOnce(r, far, unwell) // Ten texts an epoch would all travel.
 	type counts struct{ Calls, Doubtful, Unfetched int }
 	count := func() counts { return get[struct{ Counts counts }](r, "/v1/calls?limit=1").Counts }
 	r.until("some texts stay at the cloudlet", func() bool { c := count(); return c.Doubtful == possible && c.Unfetched > 0 })
