@@ -81,8 +81,11 @@ func IsFree(address string) bool {
 // random start makes collisions rare.
 type portCursor struct{ file *os.File }
 
+// cursorDir does not follow TMPDIR, since the ports are the machine's.
+var cursorDir = "/tmp"
+
 func lockCursor() portCursor {
-	path := filepath.Join(os.TempDir(), fmt.Sprintf("crest-next-port-%d", os.Getuid()))
+	path := filepath.Join(cursorDir, fmt.Sprintf("crest-next-port-%d", os.Getuid()))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err == nil {
 		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)

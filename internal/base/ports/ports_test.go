@@ -42,8 +42,22 @@ func TestPortsAreFreeAndNotSharedBetweenInits(t *testing.T) {
 	}
 }
 
+func TestProgramsWithOtherTemporaryFoldersShareNoPort(t *testing.T) {
+	given := map[string]bool{}
+	for range 100 { // From random starts, some two would overlap.
+		t.Setenv("TMPDIR", t.TempDir())
+		for _, address := range must(Free(20)) {
+			if given[address] {
+				t.Fatalf("%s was given twice", address)
+			}
+			given[address] = true
+		}
+	}
+}
+
 func TestPortsAreFoundWithoutTheCursorFile(t *testing.T) {
-	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
+	defer func(was string) { cursorDir = was }(cursorDir)
+	cursorDir = filepath.Join(t.TempDir(), "absent")
 	if addresses, err := Free(3); err != nil || len(addresses) != 3 {
 		t.Errorf("got %q, %v", addresses, err)
 	}
