@@ -2,6 +2,7 @@
 package lagtest
 
 import (
+	"context"
 	"net"
 	"time"
 )
@@ -12,6 +13,17 @@ func Pipe(oneWay time.Duration) (near, far net.Conn) {
 	far, b := net.Pipe()
 	Join(a, b, oneWay)
 	return near, far
+}
+
+// Relay joins each connection that a listener takes to a new one to an address, until the listener is closed.
+func Relay(listener net.Listener, to string, oneWay time.Duration) {
+	for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+		if far, err := new(net.Dialer).DialContext(context.Background(), "tcp", to); err == nil {
+			Join(near, far, oneWay)
+		} else {
+			near.Close()
+		}
+	}
 }
 
 // Join passes what each connection reads to the other after a delay, and closes both when one ends.

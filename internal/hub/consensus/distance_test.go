@@ -21,15 +21,7 @@ func setApart(t *testing.T, hubs []*config.Hub, roundTrip time.Duration) {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { listener.Close() })
 		all[i].Address, hub.Hubs = listener.Addr().String(), all
-		go func() {
-			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				if far, err := net.Dial("tcp", hub.Peer); err == nil {
-					lagtest.Join(near, far, roundTrip/2)
-				} else {
-					near.Close()
-				}
-			}
-		}()
+		go lagtest.Relay(listener, hub.Peer, roundTrip/2)
 	}
 }
 

@@ -49,7 +49,7 @@ func (c *cloudlet) converse(ctx context.Context, conn *link.Conn) {
 	now := time.Now()
 	window := must(c.CutAt(now)) - must(c.CutAt(rounds.WindowStart(c.settings, now)))
 	c.dials++
-	hello := message.Hello{Log: 1, Instance: 1, Link: c.dials, CanBeQuiet: !*allBusy, Window: window, Resumed: c.responder.Resumable(now)}
+	hello := message.Hello{Log: 1, Instance: 1, Link: c.dials, CanBeQuiet: !*allBusy, TakesParts: true, Window: window, Resumed: c.responder.Resumable(now)}
 	err := conn.SendUrgent(c.responder.Hello(hello))
 	for err == nil {
 		var data []byte
@@ -77,7 +77,11 @@ func (c *cloudlet) receive(conn *link.Conn, data []byte) *rounds.Task {
 		must(c.responder.Keep(got.Results, c))
 		return nil
 	}
-	if must(0, c.responder.TakeNotes(c)); !got.Task.IsLookup() {
+	must(0, c.responder.TakeNotes(c))
+	if rewound := c.responder.Rewound(); rewound != nil {
+		send(conn, got.Task, rewound)
+	}
+	if !got.Task.IsLookup() {
 		return got.Task
 	}
 	send(conn, got.Task, must(c.responder.LookUp(got.Task, c)))
@@ -107,10 +111,21 @@ func (c *cloudlet) answer(ctx context.Context, conn *link.Conn, task *rounds.Tas
 	cuts := tally.CutsOf(task.Rules, task.Epoch, func(t time.Time) uint64 { return must(c.CutAt(t)) })
 	if task.At() == tally.Early {
 		cuts.Cut = 0
+	} else if task.At() == tally.Late {
+		cuts.Cut = must(c.CutAt(due))
 	}
 	answer := c.responder.Answer(task, must(c.Window(task, task.Reader, cuts)), cuts.Cut)
 	sleep.Until(ctx, due)
+	copied := c.responder.Copy(task, answer, time.Since(due))
+	if copied != nil {
+		conn.Stagger()
+	}
 	send(conn, task, answer)
+	if copied != nil {
+		conn.RepeatIfLate()
+		conn.CopyToSuccessor(copied, task.Fetch != nil)
+		c.responder.NoteSuccessor(conn.HasSuccessor())
+	}
 	return c.responder.Next(task, time.Now())
 }
 

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -35,13 +36,22 @@ import (
 
 var (
 	program = flag.String("crest", "", "the hubs' program (default: built from this checkout)")
+	kind    = flag.String("case", "daily", "the workload: daily, state or region. Their links are all alike here")
 	size    = flag.Int("cloudlets", 10_000, "the size of the fleet")
 	epochs  = flag.Int("epochs", 8, "how many epochs to run, of which the first two are not timed")
 	length  = flag.Duration("epoch", 20*time.Second, "the length of an epoch, which must divide five minutes")
-	load    = flag.Int("reports-per-hour", generate.Daily().ReportsPerHour, "the load")
+	load    = flag.Int("reports-per-hour", 0, "the load (default: the case's)")
 	allBusy = flag.Bool("all-busy", false, "let no cloudlet send its votes in place of its sums")
 	killAt  = flag.Int("kill-at", 0, "kill the leading hub at the end of this epoch")
+
+	pauseEvery = flag.Int("pause-every", 0, "pause the leading hub at the end of one timed epoch in so many")
+	threads    = flag.Int("hub-threads", 8, "each hub's GOMAXPROCS")
+	hubTrip    = flag.Duration("hub-rtt", 0, "the round trip between hubs, without loss")
+	dropping   = flag.Float64("dropping", 0.01, "the share of the fleet that loses its link around each timed cut")
+	seed       = flag.Uint64("seed", 1, "the workload's seed")
 )
+
+var cases = map[string]generate.Options{"daily": generate.Daily(), "state": generate.State(), "region": generate.Region(generate.Peak)}
 
 const (
 	warmUp  = 2
@@ -55,25 +65,31 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// BenchmarkSwarm runs three hubs of 8 threads under the daily load, five minutes of it in each epoch. Around each timed cut
-// a hundredth of the fleet loses its link. It reports the delay until a ranking has all the rest, and what the busiest hub used.
+// BenchmarkSwarm runs three hubs under a case's load, five minutes of it in each epoch. Around each timed cut
+// some of the fleet loses its link. It reports the delay until a ranking has all the rest, and what the busiest hub used.
 func BenchmarkSwarm(b *testing.B) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	defer debug.SetGCPercent(debug.SetGCPercent(300)) // One heap for all cloudlets would else stall them together.
-	o, dir, epoch := generate.Daily(), b.TempDir(), *length
-	o.Cloudlets, o.ReportsPerHour, o.Duration = *size, *load, time.Duration(*epochs)*o.Epoch
+	o, dir, epoch := cases[*kind], b.TempDir(), *length
+	o.Cloudlets, o.ReportsPerHour, o.Duration = *size, cmp.Or(*load, o.ReportsPerHour), time.Duration(*epochs)*o.Epoch
+	o.Seed, o.Dark, o.Meshed, o.Slow = *seed, 0, 0, 0
 	w := must(generate.New(o))
 	must(0, w.WriteSetting(dir))
 	if *program == "" {
 		*program = clustertest.Build(b)
 	}
-	c := must(cluster.Init(cluster.Plan{Dir: filepath.Join(dir, "cluster"), Program: *program, Hubs: 3, Sources: rules.Sources{
-		Fleet: w.Fleet, PlacesFile: filepath.Join(dir, workload.PlacesFile), Epoch: epoch, Window: "6", K: 25,
-	}}))
+	sources := rules.Sources{Fleet: w.Fleet, PlacesFile: filepath.Join(dir, workload.PlacesFile), Epoch: epoch, Window: "6", K: 25}
+	if o.Districts > 0 {
+		sources.DistrictsFile, sources.DistrictK = filepath.Join(dir, workload.DistrictsFile), 10
+	}
+	c := must(cluster.Init(cluster.Plan{Dir: filepath.Join(dir, "cluster"), Program: *program, Hubs: 3, Sources: sources}))
+	if *hubTrip > 0 {
+		setApart(b, c.Hubs, *hubTrip)
+	}
 	first := must(rules.Load(c.FirstRules()))
 	fleet := readFleet(w, first)
 
-	b.Setenv("GOMAXPROCS", "8")
+	b.Setenv("GOMAXPROCS", fmt.Sprint(*threads))
 	hubsOnly := *c
 	hubsOnly.Cloudlets = nil
 	hubs := must(cluster.Start(&hubsOnly, cluster.Supervision{OnCrash: func(err error) { b.Error(err) }}))
@@ -97,7 +113,7 @@ func BenchmarkSwarm(b *testing.B) {
 	for n := range *epochs {
 		number := start + int64(n)
 		end, failed := first.Settings.End(number), map[string]bool{}
-		for i := 0; n >= warmUp && i < *size/100; i++ {
+		for i := 0; n >= warmUp && i < int(*dropping*float64(*size)); i++ {
 			victim, at := fleet[rand.IntN(*size)], time.Until(end)-rand.N(time.Second)
 			failed[victim.id] = true
 			time.AfterFunc(at, func() { victim.down.Store(true) })
@@ -111,6 +127,9 @@ func BenchmarkSwarm(b *testing.B) {
 		if sleep.Until(ctx, end); n+1 == *killAt {
 			hubs.Hubs[leader].Kill()
 			time.AfterFunc(downFor, hubs.Hubs[leader].Revive)
+		} else if *pauseEvery > 0 && n >= warmUp && (n+1)%*pauseEvery == 0 {
+			hubs.Hubs[leader].Pause()
+			time.AfterFunc(downFor, hubs.Hubs[leader].Resume)
 		}
 		reader = client.New(c.Hubs[(leader+1)%3].URL, c.Token)
 		delay := awaitRanking(ctx, reader, number, end, failed)
@@ -122,7 +141,7 @@ func BenchmarkSwarm(b *testing.B) {
 	for _, hub := range hubs.Hubs {
 		for line := range strings.Lines(string(must(os.ReadFile(hub.Log)))) {
 			if _, after, found := strings.Cut(line, `"msg":"published",`); found && testing.Verbose() {
-				fmt.Print(after)
+				fmt.Print(hub.ID, " ", after)
 			}
 		}
 	}
