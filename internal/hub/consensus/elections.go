@@ -33,23 +33,30 @@ func (n *Node) timeElections(ctx context.Context, r *raft.Raft) {
 		}
 		timeout := n.distance.adjust()
 		election := min(timeout<<min(r.CurrentTerm()-ledIn, maxDoublings), leaderTimeout<<maxDoublings)
-		if leader != "" && r.State() == raft.Follower {
-			if left := n.patience(leader) - time.Since(r.LastContact()); left > 0 {
-				wait = min(wait, left)
-			} else {
-				// Raft looks whenever its timeout is shortened, and offers no other means.
-				n.setTimeouts(r, timeout+1, election+1)
-			}
+		if n.setTimeouts(r, timeout, election); leader == "" || r.State() != raft.Follower {
+			continue
 		}
-		n.setTimeouts(r, timeout, election)
+		followers := slices.DeleteFunc(n.members().Servers, func(s raft.Server) bool { return s.ID == leader })
+		turn := slices.IndexFunc(followers, func(s raft.Server) bool { return string(s.ID) == n.Network.Self })
+		switch left := timeout + time.Duration(turn)*standGap - time.Since(r.LastContact()); {
+		case left <= 0:
+			n.lookForLeader(r)
+		case turn == 0:
+			wait = min(wait, n.gate.Load().soundOut(r, followers[1:], left))
+		default:
+			wait = min(wait, left)
+		}
 	}
 }
 
-// patience is the silence after which it is this hub's turn to give up on a leader.
-func (n *Node) patience(leader raft.ServerID) time.Duration {
-	followers := slices.DeleteFunc(n.members().Servers, func(s raft.Server) bool { return s.ID == leader })
-	turn := slices.IndexFunc(followers, func(s raft.Server) bool { return string(s.ID) == n.Network.Self })
-	return n.distance.timeout() + time.Duration(turn)*standGap
+// lookForLeader has Raft give up on its leader now, if that has been silent for the timeout. It looks whenever that is shortened, and offers no other means.
+func (n *Node) lookForLeader(r *raft.Raft) {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
+	config := r.ReloadableConfig()
+	longer := config
+	longer.HeartbeatTimeout, longer.ElectionTimeout = config.HeartbeatTimeout+1, config.ElectionTimeout+1
+	_, _ = r.ReloadConfig(longer), r.ReloadConfig(config) // fails only for an invalid one
 }
 
 func (n *Node) setTimeouts(r *raft.Raft, heartbeat, election time.Duration) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -61,13 +62,15 @@ func (g *gate) favoursAnother(request *raft.RequestPreVoteRequest) bool {
 const pooledConns = 6
 
 // askPreVote goes through the connections that date from before the other hub's last start. A follower has had no use for them since.
-func (g *gate) askPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) (err error) {
-	for range pooledConns + 1 {
-		if err = g.NetworkTransport.RequestPreVote(id, to, request, reply); !wasClosed(err) {
-			break
+func (g *gate) askPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	return twice(g.node.IsFar(), reply, func(reply *raft.RequestPreVoteResponse) (err error) {
+		for range pooledConns + 1 {
+			if err = g.NetworkTransport.RequestPreVote(id, to, request, reply); !wasClosed(err) {
+				break
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 func wasClosed(err error) bool {
@@ -94,6 +97,11 @@ func (g *gate) tooEarly(id raft.ServerID, request *raft.AppendEntriesRequest) bo
 func (g *gate) hasStoredCommandOf(term uint64) bool {
 	newest := g.store.newest.Load()
 	return newest != nil && newest.Term == term && newest.Type != raft.LogNoop && g.node.Witness.Record().Last.Index >= newest.Index
+}
+
+// beginsTerm is true of a request that holds nothing but the no-ops with which a leader takes over.
+func beginsTerm(request *raft.AppendEntriesRequest) bool {
+	return len(request.Entries) > 0 && !slices.ContainsFunc(request.Entries, func(entry *raft.Log) bool { return len(entry.Data) > 1 })
 }
 
 func isHeartbeat(request *raft.AppendEntriesRequest) bool {

@@ -44,6 +44,8 @@ type gate struct {
 	begun     sync.Map
 	bid       atomic.Pointer[bid]
 	favourite favourite
+	// soundings holds, by hub, the last *sounding that has yet to be used.
+	soundings sync.Map
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
@@ -133,7 +135,14 @@ func (g *gate) filter() {
 		case <-g.done:
 			return
 		case rpc := <-g.NetworkTransport.Consumer():
-			g.admit(rpc)
+			switch request := rpc.Command.(type) {
+			case *raft.RequestPreVoteRequest:
+				go g.weighPreVote(rpc, request)
+			case *raft.RequestVoteRequest:
+				go g.weighVote(rpc, request)
+			default:
+				g.admit(rpc)
+			}
 		}
 	}
 }
@@ -185,18 +194,28 @@ func (g *gate) expects(heartbeat *raft.AppendEntriesRequest) bool {
 		r.State() == raft.Follower && time.Since(r.LastContact()) < g.node.distance.timeout()
 }
 
-// RequestPreVote comes before any candidacy, so a hub that fails here never stands.
-func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	if !g.mayVote() || g.node.defers(endOfLog(request)) {
+func (g *gate) whyNotStand(request *raft.RequestPreVoteRequest) error {
+	switch {
+	case !g.mayVote() || g.node.defers(endOfLog(request)):
 		return g.whyNot()
-	}
-	if g.stalled() {
+	case g.stalled():
 		return errStalled
-	}
-	if g.abstains() {
+	case g.abstains():
 		return errResigned
 	}
+	return nil
+}
+
+// RequestPreVote comes before any candidacy, so a hub that fails here never stands.
+func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	if err := g.whyNotStand(request); err != nil {
+		return err
+	}
 	g.noteBid(request)
+	if g.hasSounded(id, request) {
+		*reply = raft.RequestPreVoteResponse{Term: request.Term, Granted: true}
+		return nil
+	}
 	// A follower says no until its own turn to give up on the leader, and its bid may then lose to this one.
 	// Raft would wait a whole election before asking again.
 	for until := time.Now().Add(3 * standGap); ; time.Sleep(standGap / 3) {
@@ -211,7 +230,8 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 // RequestVote asks again while the election lasts, since a slow disk may have taken
 // the voter past the transport's deadline. Raft gives the same answer twice.
 func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
-	return g.insist(raft.Candidate, request.Term, func() error { return g.NetworkTransport.RequestVote(id, to, request, reply) })
+	ask := func(reply *raft.RequestVoteResponse) error { return g.NetworkTransport.RequestVote(id, to, request, reply) }
+	return g.insist(raft.Candidate, request.Term, func() error { return twice(g.node.IsFar(), reply, ask) })
 }
 
 // insist repeats a call that fails, for as long as the hub stays in the state and the term.
@@ -236,10 +256,11 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	}
 	g.awaitLine(id, request)
 	return g.insist(raft.Leader, request.Term, func() error {
-		if !isHeartbeat(request) {
-			return g.appendOnce(id, to, request, reply)
+		sent := *request // Raft fills its own again once it has an answer.
+		if isHeartbeat(request) {
+			return g.beat(id, to, sent, reply)
 		}
-		return g.beat(id, to, *request, reply)
+		return twice(g.node.IsFar() && beginsTerm(request), reply, func(reply *raft.AppendEntriesResponse) error { return g.appendOnce(id, to, &sent, reply) })
 	})
 }
 

@@ -69,6 +69,12 @@ func (s *Spare) IsScarce() bool {
 	return l != nil && l.IsFar()
 }
 
+// IsRankingDue is the line's RankingDue.
+func (s *Spare) IsRankingDue() bool {
+	l := s.line.Load()
+	return l != nil && l.RankingDue()
+}
+
 // IsUndeclared reports whether the hub has been told of no rate for that line.
 func (s *Spare) IsUndeclared() bool {
 	l := s.line.Load()
