@@ -10,6 +10,7 @@
 //	├── membership        the roster of hubs
 //	├── recovery          what is withheld after a loss, and the decisions to submit again
 //	├── desk.Minority     a hub's own work while it is cut off from the others
+//	├── ranker.Understudy the next ranking, while the leader is silent
 //	├── votestore         the votes of partial rankings
 //	├── operations        starts the next operation, which restarts all of this, and reads the ended ones
 //	├── monitor, diskspace, rollout

@@ -67,9 +67,10 @@ type hub struct {
 	operations *operations.Service
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// placement, succession and spare are nil at a lone hub.
+	// placement, succession, understudy and spare are nil at a lone hub.
 	placement  *placement.Placement
 	succession *edge.Succession
+	understudy *ranker.Understudy
 	spare      *budget.Spare
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
@@ -237,6 +238,13 @@ func (h *hub) serve(ctx context.Context, work func(context.Context) error) error
 		h.members.Port.ListenTCP(h.sharedTCP)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if h.succession != nil {
+		h.understudy = &ranker.Understudy{
+			Ledger: h.ledger, Votes: h.votes, Clock: h.clock, Briefings: h.succession.Given, Copy: h.members.Port.Copy,
+			RankingDue: h.awaitsRanking, HearsLeader: h.members.Node.HearsLeader,
+		}
+		group.Go(func() error { h.understudy.Run(ctx); return nil })
+	}
 	h.monitor.Start(ctx)
 	go space.Run(ctx) // Nothing waits for it, since a disk may hang.
 	group.Go(func() error { return work(ctx) })

@@ -186,12 +186,20 @@ func (p *Port) visitor(hint keyHint) *visitor {
 	return p.visitors[hint]
 }
 
+// visitorWith returns nil unless the port knows that very key.
+func (p *Port) visitorWith(key ed25519.PublicKey) *visitor {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if v := p.visitors[keyHint(key)]; v != nil && v.key.Equal(key) {
+		return v
+	}
+	return nil
+}
+
 // takeOver returns the handshakes that wait for the cloudlet with this key, each once, and the visitor's noticeAt and unknown.
 func (p *Port) takeOver(key ed25519.PublicKey) (taken handshakes, noticeAt *time.Time, unknown *notice) {
-	p.mu.Lock()
-	v := p.visitors[keyHint(key)]
-	p.mu.Unlock()
-	if v == nil || !v.key.Equal(key) {
+	v := p.visitorWith(key)
+	if v == nil {
 		return nil, nil, nil
 	}
 	v.mu.Lock()

@@ -80,6 +80,24 @@ func (p *Port) hearStandby(d datagram, from route) {
 	}
 }
 
+// Copy returns what a Listener that began now would give to HandleCopies for the cloudlet with a key, or nil if that came before a time.
+func (p *Port) Copy(publicKey string, since time.Time) []byte {
+	key, err := config.ParsePublicKey(publicKey)
+	if err != nil {
+		return nil
+	}
+	v := p.visitorWith(key)
+	if v == nil {
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if h := v.handshakes.toSpeakBy(); h != nil && h.copiedAt.After(since) {
+		return h.copy()
+	}
+	return nil
+}
+
 // tellLeader has the leader pass on a welcome, or none for a session that this hub lacks.
 func (p *Port) tellLeader(id sessionID, welcome []byte) {
 	if t := p.toLeader.Load(); t != nil {

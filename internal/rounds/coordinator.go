@@ -130,10 +130,11 @@ type Coordinator struct {
 	// committing is the proposal that the hub is making durable, or nil.
 	committing *Proposal
 	now, wake  time.Time
+	// isUnderstudy is true until the hub leads.
+	isUnderstudy bool
 }
 
-// NewCoordinator returns a coordinator with no link open yet.
-func NewCoordinator(config Config, now time.Time) *Coordinator {
+func (config Config) withDefaults() Config {
 	if config.Link == nil {
 		config.Link = func(string) LinkState { return LinkState{} }
 	}
@@ -143,6 +144,12 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	if config.Failed == nil {
 		config.Failed = func(int64, string, error) {}
 	}
+	return config
+}
+
+// NewCoordinator returns a coordinator with no link open yet.
+func NewCoordinator(config Config, now time.Time) *Coordinator {
+	config = config.withDefaults()
 	c := &Coordinator{config: config, byID: map[string]*peer{}, now: now, hints: hints{excess: usualExcess}}
 	c.computation = computation{step.Learn, step.Rank, step.Count}
 	c.steps, c.state, c.rules = config.Ledger.Head()
@@ -219,8 +226,14 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 	return nil
 }
 
-// Disconnected must be called when a cloudlet's link ends, and before any
-// message from a link that replaces it.
+// Connected must be called before any message from a new link. What a copy has brought serves until its Hello.
+func (c *Coordinator) Connected(id string) {
+	if p := c.byID[id]; !p.awaitsHello() {
+		p.link = nil
+	}
+}
+
+// Disconnected must be called when a cloudlet's link ends.
 func (c *Coordinator) Disconnected(id string) { c.byID[id].link = nil }
 
 // Advance carries the steps on. It returns a proposal if one has finished, and then does

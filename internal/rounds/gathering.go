@@ -34,7 +34,7 @@ func (g *gathering) gathers() bool { return !g.from.IsZero() }
 // lacked, unless they are most of the fleet: so many are more often restarting than gone.
 func (c *Coordinator) gather(epoch int64) {
 	g := &c.gathering
-	if !g.gathers() {
+	if !g.gathers() || c.isUnderstudy {
 		return
 	}
 	linked, copied, awaited, lacked := 0, 0, 0, 0

@@ -105,7 +105,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	if !c.reached(c.cutOf(j)) {
 		return c.learnAgain(j)
 	}
-	if !done || c.givesWay(j) || c.holdsForStragglers(j) || c.letsRevisionEnd() {
+	if !done || c.gathers() || c.givesWay(j) || c.holdsForStragglers(j) || c.letsRevisionEnd() {
 		return nil, nil
 	}
 	return c.propose(j), nil
@@ -165,7 +165,7 @@ func (c *Coordinator) members(j *job) []*peer {
 // hub has just started, or when most of the latest ranking's producers have only
 // just left, as when a fleet restarts.
 func (c *Coordinator) musters(a *attempt) bool {
-	if a.job != c.regular {
+	if a.job != c.regular || c.isUnderstudy {
 		return false
 	}
 	expected := 0

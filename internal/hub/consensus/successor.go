@@ -16,6 +16,12 @@ func (n *Node) Successor() string {
 	return ""
 }
 
+// HearsLeader reports whether this hub follows another, and has not missed two of its heartbeats in a row.
+func (n *Node) HearsLeader() bool {
+	leader := n.leader()
+	return leader != "" && leader != n.Network.Self && time.Since(n.raft.Load().LastContact()) < 2*beatGap+beatGap/4
+}
+
 // levelFollowers are in the order of their IDs.
 func (n *Node) levelFollowers() []string {
 	voters := slices.Sorted(slices.Values(n.Network.Roster().In(config.Voting)))

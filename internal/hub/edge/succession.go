@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -106,6 +107,17 @@ func readBriefing(in *bufio.Reader) (b briefing, _ error) {
 	r := wire.NewReader(body)
 	b = briefing{subject{r.Text(), r.Text()}, r.Rest()}
 	return b, r.End()
+}
+
+// Given returns a copy of what a leader has said so far, unless this hub has begun to lead since.
+func (s *Succession) Given() Briefings {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	given := make(Briefings, len(s.given))
+	for cloudlet, values := range s.given {
+		given[cloudlet] = maps.Clone(values)
+	}
+	return given
 }
 
 // Begin gives a new leader's links what its predecessor has said. It comes before any other use of them.

@@ -8,14 +8,19 @@ import (
 	"time"
 
 	"crest/internal/hub/edge"
+	"crest/internal/hub/ledger"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 )
 
-func (r *Ranker) roundsFleet() (fleet []rounds.Member) {
-	for _, m := range r.fleet {
-		pace := func() rounds.Pace { return rounds.Pace(r.links.Listener.Pace(m.ID)) }
-		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Terminal: m.Terminal, Serves: m.Serves, LastServed: m.LastServed, Pace: pace})
+// roundsFleet takes nil links at a hub that does not lead.
+func roundsFleet(members []ledger.Member, links *edge.Links) (fleet []rounds.Member) {
+	for _, m := range members {
+		member := rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Terminal: m.Terminal, Serves: m.Serves, LastServed: m.LastServed}
+		if links != nil {
+			member.Pace = func() rounds.Pace { return rounds.Pace(links.Listener.Pace(m.ID)) }
+		}
+		fleet = append(fleet, member)
 	}
 	return fleet
 }
@@ -49,7 +54,7 @@ func (r *Ranker) restartAccepted() {
 func (r *Ranker) followFleet() (changed bool) {
 	fleet, latest := r.ledger.Fleet(), r.ledger.Latest()
 	if changed, r.fleet = !reflect.DeepEqual(fleet, r.fleet), fleet; changed {
-		r.coordinator.SetFleet(r.roundsFleet())
+		r.coordinator.SetFleet(roundsFleet(fleet, r.links))
 		for _, m := range fleet {
 			r.links.TellRetired(m)
 		}

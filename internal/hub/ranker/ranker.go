@@ -74,8 +74,9 @@ type Ranker struct {
 	// CutOff is true at a desk, which has no Canvasser.
 	CutOff    bool
 	Canvasser *inquiry.Canvasser
-	// HubsAreFar is nil at a lone hub.
+	// HubsAreFar and Understudy are nil at a lone hub.
 	HubsAreFar func() bool
+	Understudy *Understudy
 }
 
 // New returns a ranker that starts from the ledger.
@@ -144,14 +145,16 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived, r.trace = r.ledger.Fleet(), map[string]*rounds.Arrivals{}, newTrace()
 	setup := rounds.Config{
-		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
+		Fleet: roundsFleet(r.fleet, r.links), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
 		StandsBy: r.links.Listener.StandsBy, Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
 	}
 	if r.links.HasSuccessor() {
 		setup.Brief = r.links.Brief
 	}
 	setup.Alone = !r.links.HasSuccessor() && !r.CutOff
-	r.coordinator = rounds.NewCoordinator(setup, r.heardThrough())
+	if r.coordinator = r.Understudy.takeOver(r.fleet, setup, r.heardThrough); r.coordinator == nil {
+		r.coordinator = rounds.NewCoordinator(setup, r.heardThrough())
+	}
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
 	defer stopAsks()
@@ -252,7 +255,7 @@ func (r *Ranker) handle(event edge.Event) {
 		r.trace.note(id, "copy", len(event.Message), event.At)
 		r.coordinator.TakeCopy(id, event.Message, r.clock.Now())
 	case event.Opened:
-		r.coordinator.Disconnected(id)
+		r.coordinator.Connected(id)
 		r.conns[id], r.linkedAt[id] = event.Conn, r.clock.Now()
 		if m, ok := r.ledger.Member(id); ok {
 			r.links.TellRetired(m)

@@ -30,6 +30,8 @@ type hub struct {
 	// briefings and copies are what the successor holds.
 	briefings map[string]map[string][]byte
 	copies    map[string][]byte
+	// understudy is nil but during an election.
+	understudy *rounds.Understudy
 	// ledger survives a crash.
 	ledger *memledger.Ledger
 	fleet  []rounds.Member
@@ -78,11 +80,13 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 }
 
 func (h *hub) start() {
-	h.world.fail(h.ledger.Reopen())
+	if h.understudy == nil {
+		h.world.fail(h.ledger.Reopen())
+	}
 	setup := rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.against(h.world.Switching)}
 	setup.Parts = h.against(h.world.Parting)
 	h.standBy(&setup)
-	h.coordinator, h.links = rounds.NewCoordinator(setup, h.world.now), map[string]*link{}
+	h.coordinator, h.links = h.takeOver(setup), map[string]*link{}
 	h.takeCopies()
 	h.openExit()
 	h.turnBy(h.world.now)
@@ -134,6 +138,7 @@ func (h *hub) failOver() {
 		l.closed = true
 	}
 	h.links, h.nextTurn = nil, alarm{}
+	h.studyBefore(election)
 	w.after(election, func() {
 		h.start()
 		for _, p := range w.Fleet.Producers {
@@ -152,7 +157,7 @@ func (h *hub) settled(last int64) bool {
 
 func (h *hub) linkOpened(l *link) {
 	h.links[l.cloudlet.ID] = l
-	h.coordinator.Disconnected(l.cloudlet.ID)
+	h.coordinator.Connected(l.cloudlet.ID)
 	h.turnSoon()
 }
 

@@ -1,6 +1,11 @@
 package sim
 
-import "crest/internal/rounds"
+import (
+	"errors"
+	"time"
+
+	"crest/internal/rounds"
+)
 
 // The successor of a Scenario with Standby. What it misses leaves an earlier briefing or copy in place, as on a real hub.
 
@@ -30,6 +35,46 @@ func (c *cloudlet) copyToSuccessor(data []byte) {
 		}
 		h.copies[c.ID] = data
 	}
+}
+
+// studyBefore has the successor work on the ranking during an election, twice, with the copies that have come by then.
+func (h *hub) studyBefore(election time.Duration) {
+	w, studied := h.world, map[string]bool{}
+	if !w.reachesSuccessor() {
+		return
+	}
+	study := func() {
+		latest := h.ledger.Latest()
+		if latest == nil || latest.Epoch+1 >= w.settings.EpochOf(w.now) {
+			return
+		}
+		if h.understudy == nil {
+			w.fail(h.ledger.Reopen())
+			h.understudy = rounds.NewUnderstudy(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Cores: 4, Briefings: h.briefings}, w.now)
+		}
+		copies := map[string][]byte{}
+		for _, p := range w.Fleet.Producers {
+			if data := h.copies[p.ID]; data != nil && !studied[p.ID] && w.reachesSuccessor() {
+				copies[p.ID], studied[p.ID] = data, true
+			}
+		}
+		h.understudy.Study(copies)
+	}
+	w.after(election/2, study)
+	w.after(election*9/10, study)
+}
+
+func (h *hub) takeOver(setup rounds.Config) *rounds.Coordinator {
+	u := h.understudy
+	if h.understudy = nil; u == nil {
+		return rounds.NewCoordinator(setup, h.world.now)
+	}
+	c := u.TakeOver(setup, h.world.now)
+	if c == nil {
+		h.world.fail(errors.New("the understudy is of no use, though nothing has been committed since it began"))
+		return rounds.NewCoordinator(setup, h.world.now)
+	}
+	return c
 }
 
 func (h *hub) takeCopies() {

@@ -1,0 +1,111 @@
+package rounds
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
+// A successor has the cloudlets' copies long before it is elected. So it makes its Coordinator as soon as the leader falls silent, and works
+// the ranking out meanwhile. Such an understudy sends nothing and proposes nothing, and no time passes for it, so it finds nobody late.
+// It goes on as the leader's only if the ledger is still the one that it began from. journal/an-understudy.md has the figures.
+
+// origin is what a Coordinator reads of the ledger only at its start, beside the head.
+type origin struct {
+	marks         map[string]ranking.Mark
+	latest        *ranking.Ranking
+	missed        []int64
+	leastRevision int
+}
+
+func originOf(l Ledger) origin {
+	o := origin{marks: l.Marks(), latest: l.Latest(), missed: l.Missed()}
+	if o.latest != nil {
+		o.leastRevision = l.LeastRevision(o.latest.Epoch)
+	}
+	return o
+}
+
+func (o origin) equals(other origin) bool {
+	return o.latest == other.latest && o.leastRevision == other.leastRevision && slices.Equal(o.missed, other.missed) && reflect.DeepEqual(o.marks, other.marks)
+}
+
+// Understudy is a Coordinator at a hub that does not lead. It is not safe for concurrent use.
+type Understudy struct {
+	c      *Coordinator
+	origin origin
+	// hasFailed is true once a step has. The leader's own Coordinator then meets that failure, and reports it.
+	hasFailed bool
+}
+
+// NewUnderstudy needs a config's Fleet, Ledger, Votes, Returning and Briefings. An epoch must have ended that has no ranking yet.
+func NewUnderstudy(config Config, now time.Time) *Understudy {
+	u := &Understudy{origin: originOf(config.Ledger)}
+	config.Failed = func(int64, string, error) { u.hasFailed = true }
+	u.c = NewCoordinator(config, now)
+	u.c.isUnderstudy = true
+	return u
+}
+
+// Study takes more cloudlets' copies, as TakeCopy does, and works the ranking out with all so far.
+func (u *Understudy) Study(copies map[string][]byte) {
+	c := u.c
+	for _, p := range c.peers {
+		if data := copies[p.ID]; data != nil {
+			c.TakeCopy(p.ID, data, c.now)
+		}
+	}
+	if j := c.regular; j != nil { // Nothing that fewer cloudlets have taught it binds the rest.
+		j.abandon()
+		c.regular = &job{epoch: j.epoch, learns: j.learns, outset: j.outset}
+	}
+	// A turn that leaves the stand-ins nothing to do has got as far as the copies allow.
+	for turns := 0; !u.hasFailed && turns < mostStudyTurns; turns++ {
+		c.again()
+		if _, err := c.Advance(c.now); err != nil {
+			u.hasFailed = true
+		}
+		if c.Outbox(c.now); c.wake.IsZero() || c.wake.After(c.now) {
+			return
+		}
+	}
+}
+
+// mostStudyTurns is well above the exchanges of any ranking. It bounds how long a new leader waits for its understudy.
+const mostStudyTurns = 64
+
+// Close ends one that will not take over.
+func (u *Understudy) Close() { u.c.Close() }
+
+// TakeOver returns what NewCoordinator would, with the copies taken and the work done. The config must have the same
+// cloudlets as before. If the ledger has moved on, the understudy is closed, and the result is nil.
+func (u *Understudy) TakeOver(config Config, now time.Time) *Coordinator {
+	c := u.c
+	steps, state, r := config.Ledger.Head()
+	if u.hasFailed || steps != c.steps || state != c.state || r != c.rules || !u.origin.equals(originOf(config.Ledger)) {
+		u.Close()
+		return nil
+	}
+	c.config, c.isUnderstudy = config.withDefaults(), false
+	c.vocabularies.background = c.config.Background
+	for _, member := range config.Fleet {
+		c.byID[member.ID].Member = member
+	}
+	// Nobody could be asked until now.
+	waited := max(now.Sub(c.now), 0)
+	c.eachQuestion(func(q *question) {
+		for _, t := range []*time.Time{&q.sent, &q.lagsAt, &q.deadline} {
+			if !t.IsZero() {
+				*t = t.Add(waited)
+			}
+		}
+	})
+	if j := c.regular; j != nil {
+		j.heard = now
+	}
+	c.now, c.startedAt, c.from, c.usualAt = now, now, now, time.Time{}
+	c.again()
+	return c
+}
