@@ -164,7 +164,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		r := ranker.New(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
 		r.HasCallsAt = h.calls.HasMoreAt
 		if r.Canvasser = h.reports.Service.Canvasser(); h.members.Node != nil {
-			r.HubsAreFar = h.members.Node.IsFar
+			r.HubsAreFar, r.Understudy = h.members.Node.IsFar, h.understudy
 		}
 		group.Go(func() error { r.Canvasser.Run(ctx); return nil })
 		return r.Run(ctx, h.asker)

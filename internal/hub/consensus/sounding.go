@@ -39,7 +39,7 @@ func (n *Node) headStart(voter string) time.Duration {
 	if !n.Network.Spare.IsRankingDue() || !n.IsFar() {
 		return 0
 	}
-	return n.distance.to(voter)
+	return min(n.distance.to(voter), n.distance.timeout()-beatGap)
 }
 
 // soundOut asks each voter whose time has come, once in a silence, given what is left of this hub's patience. It returns when to look again.

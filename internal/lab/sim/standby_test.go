@@ -84,3 +84,24 @@ func TestANewLeaderWaitsForNoLinkThoughOneCloudletHasHadASurge(t *testing.T) {
 	slices.SortStableFunc(s.Reports, func(a, b workload.Line) int { return a.Received.Compare(b.Received) })
 	knownbug.Always(t, "busy-cloudlet-slows-a-failover", waitsForALink(t, s))
 }
+
+func TestASuccessorHasWorkedTheRankingOutBeforeItIsElected(t *testing.T) {
+	t.Parallel()
+	s := unevenFailover(t)
+	ranked := inEpoch(s, mustRun(t, s), 2)[0]
+	if waits := ranked.Effort.Waits; !ranked.Complete || len(waits) == 0 || waits[len(waits)-1].Until >= delay(ranked) {
+		t.Errorf("it is published after %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
+	}
+}
+
+func TestASuccessorThatHasRankedWithoutSomeCopiesWaitsForTheirCloudlets(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := generated(t, generate.Ordinary, 5)
+		s.Seed, s.Standby, s.StandbyLoss, s.AllBusy = seed, true, 0.1, seed%2 == 0
+		s.FailOverAtCuts(0)
+		if first := inEpoch(s, mustRun(t, s), 2)[0]; !first.Complete {
+			t.Errorf("seed %d: it lacks %v: %s", seed, first.Missing, first.Effort.Timeline())
+		}
+	}
+}
