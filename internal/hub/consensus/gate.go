@@ -230,7 +230,9 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 // RequestVote asks again while the election lasts, since a slow disk may have taken
 // the voter past the transport's deadline. Raft gives the same answer twice.
 func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
-	ask := func(reply *raft.RequestVoteResponse) error { return g.NetworkTransport.RequestVote(id, to, request, reply) }
+	ask := func(reply *raft.RequestVoteResponse) error {
+		return g.NetworkTransport.RequestVote(id, to, request, reply)
+	}
 	return g.insist(raft.Candidate, request.Term, func() error { return twice(g.node.IsFar(), reply, ask) })
 }
 
