@@ -46,6 +46,7 @@ type gate struct {
 	favourite favourite
 	// soundings holds, by hub, the last *sounding that has yet to be used.
 	soundings sync.Map
+	pledge    atomic.Pointer[pledge]
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
@@ -107,6 +108,8 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 		return !g.mayVote() || request.Term <= g.owed.Term || time.Now().Before(g.mutedTo)
 	case *raft.RequestPreVoteRequest:
 		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request)) || g.favoursAnother(request) || g.outbids(request)
+	case *raft.AppendEntriesRequest:
+		return g.isPledgedAgainst(request)
 	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
 		return !g.mayVote() || g.stalled() || !g.node.invited()
 	}
@@ -191,7 +194,7 @@ func (g *gate) expects(heartbeat *raft.AppendEntriesRequest) bool {
 	}
 	_, leader := r.LeaderWithID()
 	return leader == raft.ServerID(heartbeat.ID) && r.CurrentTerm() == heartbeat.Term &&
-		r.State() == raft.Follower && time.Since(r.LastContact()) < g.node.distance.timeout()
+		r.State() == raft.Follower && time.Since(r.LastContact()) < g.node.distance.timeout() && !g.isPledgedAgainst(heartbeat)
 }
 
 func (g *gate) whyNotStand(request *raft.RequestPreVoteRequest) error {
@@ -227,13 +230,18 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 	}
 }
 
-// RequestVote asks again while the election lasts, since a slow disk may have taken
-// the voter past the transport's deadline. Raft gives the same answer twice.
+// RequestVote asks again while the election lasts. A slow disk may have taken the voter past the transport's
+// deadline, or it may have heard the last leader once more. Raft gives the same vote twice.
 func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
 	ask := func(reply *raft.RequestVoteResponse) error {
 		return g.NetworkTransport.RequestVote(id, to, request, reply)
 	}
-	return g.insist(raft.Candidate, request.Term, func() error { return twice(g.node.IsFar(), reply, ask) })
+	return g.insist(raft.Candidate, request.Term, func() error {
+		if err := twice(g.node.IsFar(), reply, ask); err != nil || reply.Granted || reply.Term >= request.Term {
+			return err
+		}
+		return errNotNow
+	})
 }
 
 // insist repeats a call that fails, for as long as the hub stays in the state and the term.

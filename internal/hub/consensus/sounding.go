@@ -97,11 +97,31 @@ func (g *gate) weighPreVote(rpc raft.RPC, request *raft.RequestPreVoteRequest) {
 	n, r, candidate := g.node, g.node.raft.Load(), string(request.ID)
 	if r != nil && candidate < n.Network.Self && n.votes(candidate) && outwaitsLeader(r, request.ID, n.distance.timeout()-n.headStart(candidate)/2) {
 		if own, err := g.store.last(); err == nil && request.Term > r.CurrentTerm() && !endOfLog(request).Before(own) && !g.refuses(rpc) {
+			oneWay := n.distance.to(candidate) / 2
+			g.pledge.Store(&pledge{r.LastContact(), request.Term, time.Now().Add(oneWay - jitter), time.Now().Add(2*oneWay + beatGap)})
 			rpc.Respond(&raft.RequestPreVoteResponse{Term: request.Term, Granted: true}, nil)
 			return
 		}
 	}
 	g.admit(rpc)
+}
+
+// pledge follows a pre-vote that was granted in the silence from lastContact. Once the candidate has that, it ends the leader's term.
+// A voter that went back to a leader which wakes just then would turn the vote down, and nobody would lead for seconds.
+type pledge struct {
+	lastContact time.Time
+	term        uint64
+	// From when the candidate stands, until its request is overdue.
+	from, until time.Time
+}
+
+// jitter is by how much one heartbeat may reach a voter before the candidate.
+const jitter = 50 * time.Millisecond
+
+// isPledgedAgainst reports whether a request is from the leader that this hub is about to vote out.
+func (g *gate) isPledgedAgainst(request *raft.AppendEntriesRequest) bool {
+	p, now := g.pledge.Load(), time.Now()
+	return p != nil && request.Term < p.term && now.After(p.from) && now.Before(p.until) && g.node.raft.Load().LastContact().Equal(p.lastContact)
 }
 
 // weighVote has this hub give up on a silent leader without waiting for its own turn, so that Raft may grant the vote.

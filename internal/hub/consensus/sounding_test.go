@@ -85,6 +85,30 @@ func TestAVoterHoldsAnEarlyRequestForAsLongAsItsLeaderIsSilent(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasBackedACandidateDoesNotGoBackToALeaderThatWakes(t *testing.T) {
+	t.Parallel()
+	v := startVoting(t, 0)
+	v.leader.stop()
+	v.candidate.stop()
+	v.voter.stop()
+	g, contact, now := v.voter.gate.Load(), v.voter.raft.Load().LastContact(), time.Now()
+	for name, c := range map[string]struct {
+		pledge    pledge
+		isRefused bool
+	}{
+		"while the candidate stands":  {pledge{contact, 9, now.Add(-time.Hour), now.Add(time.Hour)}, true},
+		"before it does":              {pledge{contact, 9, now.Add(time.Hour), now.Add(2 * time.Hour)}, false},
+		"once its request is overdue": {pledge{contact, 9, now.Add(-2 * time.Hour), now.Add(-time.Hour)}, false},
+		"after the leader has spoken": {pledge{contact.Add(-beatGap), 9, now.Add(-time.Hour), now.Add(time.Hour)}, false},
+		"from the new leader":         {pledge{contact, 8, now.Add(-time.Hour), now.Add(time.Hour)}, false},
+	} {
+		g.pledge.Store(&c.pledge)
+		if got := g.refuses(raft.RPC{Command: &raft.AppendEntriesRequest{Term: 8}}); got != c.isRefused {
+			t.Errorf("%s, a heartbeat is refused: %t", name, got)
+		}
+	}
+}
+
 func TestASoundingServesOneCandidacyOnce(t *testing.T) {
 	t.Parallel()
 	v := startVoting(t, 0)
