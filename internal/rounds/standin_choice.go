@@ -31,6 +31,7 @@ const (
 type catalogCost struct {
 	perEpoch, whole uint64
 	of              entries.Set
+	hasEvents       bool
 }
 
 func (c *catalogCost) follow(s *tally.Scheme) {
@@ -42,7 +43,7 @@ func (c *catalogCost) follow(s *tally.Scheme) {
 		const usualShare = 8
 		c.perEpoch, changed = changed/usualShare, changed/usualShare
 	}
-	c.perEpoch, c.of = (3*c.perEpoch+changed)/4, s.Entries
+	c.perEpoch, c.of, c.hasEvents = (3*c.perEpoch+changed)/4, s.Entries, len(s.Events) > 0
 }
 
 // fleetLoad is how many votes are in the windows of the latest ranking's cloudlets. It is zero before this hub has made one.
@@ -128,7 +129,9 @@ func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
 	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*largest
 	// A surge may touch much of the catalog. A link whose budget has no room for all of that keeps up with its changes, if those are cheap.
 	keepsUp := c.standIns.whole > uint64(p.Budget/4) && c.holdsWhole(p.link) && !getsParts
-	if isCheaper = isCheaper && !keepsUp; c.config.Quiet != nil {
+	// Before the first event there is no catalog to spare a link, and nothing to tell its load by.
+	isTooSoon := !c.standIns.hasEvents && p.link.standIn == nil
+	if isCheaper = isCheaper && !keepsUp && !isTooSoon; c.config.Quiet != nil {
 		isCheaper = c.config.Quiet(p.ID, isCheaper)
 	}
 	return isCheaper && c.canBeQuiet(p)

@@ -133,6 +133,19 @@ func TestAFleetThatTurnedQuietInALullTurnsBusyAfterOneEpochOfLoad(t *testing.T) 
 	}
 }
 
+func TestAnEmptyRankingTurnsNoCloudletQuiet(t *testing.T) {
+	t.Parallel()
+	s := small(t, 2)
+	first := s.Reports[0]
+	first.ID, first.Received = "chatter", first.Received.Add(-2*epoch)
+	first.Text, first.Tags, first.Location = "thanks", nil, nil
+	s.Reports = slices.Insert(s.Reports, 0, first)
+	result := mustRun(t, s)
+	if empty, loaded := inEpoch(s, result, 1)[0], inEpoch(s, result, 2)[0]; len(empty.Events) > 0 || len(loaded.Events) == 0 || loaded.Quiet > 0 {
+		t.Errorf("after a ranking of %d events, %d are quiet in one of %d", len(empty.Events), loaded.Quiet, len(loaded.Events))
+	}
+}
+
 func TestAQuietCloudletCountsOnlyForACutThatItHasAffirmed(t *testing.T) {
 	t.Parallel()
 	s := thin(t, 3)
