@@ -27,6 +27,8 @@ var mostGrouped = 200_000
 const (
 	// Follow has the scenes brought up to date after so many changes, so that no reader has more to take in.
 	mostUngroupedChanges = 1000
+	// After more than so many, all rows are read again, which keeps within mostGrouped.
+	mostCaughtUpChanges = 50_000
 	// The waits of scenes are counted in steps, so that their order lasts that long, and is the same at every hub.
 	waitStep = 10 * time.Second
 )
@@ -69,14 +71,18 @@ type home = unique.Handle[string]
 // groupedLines are those of the rows that /v1/calls lists as not closed.
 var groupedLines = []uint64{acknowledgedLine, openLine, floodLine, handledLine}
 
-// KeepScenes has the scenes kept up to date from now on, whether or not anyone reads them. It must be called before they are read.
+// KeepScenes has the scenes kept up to date from now on. It must be called before they are read.
 func (r *Register) KeepScenes(m Map) {
 	r.sceneMap.Store(&m)
 	r.groupSoon()
 }
 
-// groupSoon brings the scenes up to date in the background, if they are far behind.
+// groupSoon brings the scenes up to date in the background, if they are far behind. A leader, whose cores the rankings need,
+// begins with their first reader. Any other hub stays ready, since it may get the boards and the lead in the same moment.
 func (r *Register) groupSoon() {
+	if r.leader.Load() != nil && !r.scenesAreRead.Load() {
+		return
+	}
 	at, _ := r.position()
 	g := r.grouping.Load()
 	if r.sceneMap.Load() == nil || at.Counts.Version < g.version.Load()+mostUngroupedChanges || !g.busy.CompareAndSwap(false, true) {
@@ -84,14 +90,20 @@ func (r *Register) groupSoon() {
 	}
 	go func() {
 		defer g.busy.Store(false)
-		if err := r.viewOnce(func(x index) error { return r.withScenes(x, func(*grouping) error { return nil }) }); err != nil {
+		if err := r.viewOnce(func(x index) error { return r.group(x, func(*grouping) error { return nil }) }); err != nil {
 			slog.Debug("the calls cannot be grouped yet", "error", err)
 		}
 	}()
 }
 
-// withScenes calls use with scenes that are no older than an index that is being viewed.
+// withScenes is group, for a reader.
 func (r *Register) withScenes(x index, use func(*grouping) error) error {
+	r.scenesAreRead.Store(true)
+	return r.group(x, use)
+}
+
+// group calls use with scenes that are no older than an index that is being viewed.
+func (r *Register) group(x index, use func(*grouping) error) error {
 	g := r.shown().grouping.Load()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -99,8 +111,9 @@ func (r *Register) withScenes(x index, use func(*grouping) error) error {
 	at := x.storedHead().Counts
 	known := g.homes
 	g.homes = nil // A read that fails halfway leaves it to be read again.
+	isFarBehind := at.Version > g.version.Load()+mostCaughtUpChanges
 	switch {
-	case known == nil || g.isPartial && g.set.Len() < mostGrouped/2:
+	case known == nil || isFarBehind || g.isPartial && g.set.Len() < mostGrouped/2:
 		known = newHomes(now, site)
 		if err := g.readAll(x, known, r.isAwaitedForSwap); err != nil {
 			return err

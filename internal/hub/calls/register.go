@@ -129,6 +129,8 @@ type Register struct {
 	// grouping is that of the present store. sceneMap is nil until KeepScenes.
 	grouping atomic.Pointer[grouping]
 	sceneMap atomic.Pointer[Map]
+	// scenesAreRead is set by their first reader.
+	scenesAreRead atomic.Bool
 	// unfetched keeps the last answer of Unfetched.
 	unfetched atomic.Pointer[Unfetched]
 	// leader is set while this hub collects the calls.

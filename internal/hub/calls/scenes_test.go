@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -216,4 +217,37 @@ func TestWithTooManyRowsTheScenesKeepTheGravestAndTheOwned(t *testing.T) {
 	if got := page(); got.Partial || len(got.Scenes) != 5 {
 		t.Errorf("with five rows left, the page is %+v", got)
 	}
+}
+
+func TestOnlyALeaderWaitsForAReaderBeforeItGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, maker := openSceneDesk(t.TempDir()), &desk{}
+		defer d.Close()
+		rows := 0
+		groupsUnasked := func() bool {
+			var many []scene.Message
+			for range mostUngroupedChanges {
+				rows++
+				many = append(many, scene.Message{Producer: "p1", Call: maker.from(fmt.Sprint("phone-", rows), 100*int64(rows))})
+			}
+			check(d.journal.AddCalls(entryOf(many...)))
+			d.groupSoon()
+			synctest.Wait()
+			counts, _ := d.Counts()
+			return d.grouping.Load().version.Load() == counts.Version
+		}
+		if !groupsUnasked() {
+			t.Error("a follower is not ready for the boards")
+		}
+		d.leader.Store(NewCollector(d.Register, time.Now, nil))
+		if groupsUnasked() {
+			t.Error("a leader groups for nobody")
+		}
+		if page := check(d.Scenes(SceneQuery{Now: noon, Limit: 3 * rows})); page.Partial || len(page.Scenes) != rows {
+			t.Errorf("its first reader gets %d scenes of %d", len(page.Scenes), rows)
+		}
+		if !groupsUnasked() {
+			t.Error("it leaves the work to its next reader")
+		}
+	})
 }
