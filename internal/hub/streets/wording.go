@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"crest/internal/model/call"
 )
@@ -12,7 +13,6 @@ import (
 
 //nolint:misspell // Spanish and French
 var (
-	word     = regexp.MustCompile(`[\pL\d]+`)
 	postcode = regexp.MustCompile(`\b\d{5}\b`)
 
 	// placing words put a trouble at what follows.
@@ -44,12 +44,14 @@ var (
 
 type wording []string
 
-func wordsOf(text string) wording { return word.FindAllString(strings.ToLower(text), -1) }
+func wordsOf(text string) wording { return strings.FieldsFunc(strings.ToLower(text), partsWords) }
+
+func partsWords(r rune) bool { return !unicode.IsLetter(r) && (r < '0' || r > '9') }
 
 // before returns the last word before the i-th that is not among some, or nothing.
 func (w wording) before(i int, skipped ...[]string) string {
 	for _, word := range slices.Backward(w[:max(i, 0)]) {
-		if !slices.Contains(slices.Concat(skipped...), word) {
+		if !slices.ContainsFunc(skipped, func(some []string) bool { return slices.Contains(some, word) }) {
 			return word
 		}
 	}
@@ -74,10 +76,13 @@ func disownsAddress(c *call.Call, number string) bool {
 
 // leadUpTo returns what stands before a word in a text, or nothing.
 func leadUpTo(text, sought string) string {
-	for _, span := range word.FindAllStringIndex(text, -1) {
-		if strings.EqualFold(text[span[0]:span[1]], sought) {
-			return text[:span[0]]
+	at := 0
+	for word := range strings.FieldsFuncSeq(text, partsWords) {
+		at += strings.Index(text[at:], word)
+		if strings.EqualFold(word, sought) {
+			return text[:at]
 		}
+		at += len(word)
 	}
 	return ""
 }
