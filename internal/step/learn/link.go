@@ -131,7 +131,7 @@ func (k *linker) read(items []*item) {
 			g = nil
 		}
 		if st.bundle = ofGroup[g]; st.bundle == nil {
-			st.bundle = &bundle{group: g, isStale: true, isChanged: k.isNoisy}
+			st.bundle = &bundle{number: len(k.bundles), group: g, isStale: true, isChanged: k.isNoisy}
 			if k.bundles = append(k.bundles, st.bundle); g != nil {
 				ofGroup[g] = st.bundle
 			}

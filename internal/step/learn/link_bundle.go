@@ -20,6 +20,8 @@ type bundle struct {
 	rank int64
 	// into is the bundle that it has joined, or nil.
 	into *bundle
+	// number is its place among the first bundles.
+	number int
 	summary
 }
 

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"sync"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
@@ -65,6 +66,37 @@ func (k *linker) indexHomes() {
 	}
 }
 
+// bundleSet has a bit for each bundle's number. A common name has hundreds of bearers, which are too many for a list.
+type bundleSet struct {
+	bits []uint64
+	// used lists the words of bits that are not zero.
+	used []int
+}
+
+var bundleSets = sync.Pool{New: func() any { return &bundleSet{} }}
+
+// add reports whether b is new.
+func (s *bundleSet) add(b *bundle) bool {
+	word, bit := b.number/64, uint64(1)<<(b.number%64)
+	if word >= len(s.bits) {
+		s.bits = append(s.bits, make([]uint64, word+1-len(s.bits))...)
+	}
+	was := s.bits[word]
+	if was == 0 {
+		s.used = append(s.used, word)
+	}
+	s.bits[word] |= bit
+	return was&bit == 0
+}
+
+func (s *bundleSet) release() {
+	for _, word := range s.used {
+		s.bits[word] = 0
+	}
+	s.used = s.used[:0]
+	bundleSets.Put(s)
+}
+
 // homesFor returns the bundles that may take a few statements, of those that share a label or a rare word with them
 // or lie at one of their venues.
 func (k *linker) homesFor(few []*statement, kind feature.Kind, venues []venue, mayTake func(*bundle) bool) (homes []*bundle) {
@@ -73,17 +105,15 @@ func (k *linker) homesFor(few []*statement, kind feature.Kind, venues []venue, m
 	for _, st := range few {
 		kinds |= st.suitedKinds()
 	}
-	var room [32]*bundle
-	seen := room[:0]
+	seen := bundleSets.Get().(*bundleSet)
+	defer seen.release()
 	consider := func(list []bearer, suits func(bearer) bool) {
 		for _, entry := range list {
 			if !suits(entry) {
 				continue
 			}
-			if b := entry.current(); !slices.Contains(seen, b) {
-				if seen = append(seen, b); len(b.venues) > 0 && mayTake(b) {
-					homes = append(homes, b)
-				}
+			if b := entry.current(); seen.add(b) && len(b.venues) > 0 && mayTake(b) {
+				homes = append(homes, b)
 			}
 		}
 	}
