@@ -39,6 +39,14 @@ func (u *uplink) lookUp(ctx context.Context, conn *link.Conn, task *rounds.Task)
 	})
 }
 
+// awaitTurn follows a standing task's cut.
+func (u *uplink) awaitTurn(ctx context.Context, task *rounds.Task) error {
+	if wait := task.Turn(u.health.id) + min(u.until(task), 0); wait > 0 && !sleep.For(ctx, wait) {
+		return ctx.Err()
+	}
+	return nil
+}
+
 // awaitHub holds an affirmation back while the hub has stopped answering. Its reports would pass for counted, though nobody has asked for them.
 func (u *uplink) awaitHub(ctx context.Context) error {
 	const poll = 100 * time.Millisecond

@@ -349,7 +349,7 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 		}
 	}
 	if err == nil && task.IsStanding() {
-		err = u.awaitHub(ctx)
+		err = cmp.Or(u.awaitTurn(ctx, task), u.awaitHub(ctx))
 	}
 	if err != nil {
 		return err

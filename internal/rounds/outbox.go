@@ -237,6 +237,9 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	q.due = q.Due(settings)
 	rich := p.Budget >= richBudget
 	q.Urgent = !q.bulk && (rich || q.Sums != nil) && (end.Sub(now) < urgentWithin || end.Sub(q.due) < urgentWithin)
+	if link.standIn != nil {
+		q.due = q.due.Add(turnOf(p.ID, q.At(), settings))
+	}
 	if pending := p.asking(q.Epoch, q.Topic()); pending != nil {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}

@@ -99,7 +99,7 @@ func (s *standIn) follow(f *fetch, cut cutName, size int, now time.Time) {
 		delete(s.open, f.ID)
 		return
 	}
-	due := (&message.Question{Epoch: cut.epoch, Fetch: &message.Fetch{At: cut.at}}).Due(f.Rules.Settings)
+	due := (&message.Question{Epoch: cut.epoch, Fetch: &message.Fetch{At: cut.at}}).Due(f.Rules.Settings).Add(turnOf(s.peer.ID, cut.at, f.Rules.Settings))
 	if !now.Before(due) && (f.ID != 0 || f.hasBegun) && !s.link.inherits {
 		const packetBytes, headerBytes = 1200, 60
 		p, onLink := s.peer, size+(size/packetBytes+1)*headerBytes

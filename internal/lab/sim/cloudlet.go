@@ -210,6 +210,10 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
 		return
 	}
+	if wait := c.disk.until(due.Add(task.Turn(c.ID))); wait > 0 {
+		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
+		return
+	}
 	if task.IsStanding() && l.atCloudlet.isOverdue() {
 		w.after(100*time.Millisecond, func() { c.answer(l, task) })
 		return
