@@ -210,9 +210,8 @@ func (s *sender) cut(now time.Time, size int) *flight {
 		if crowd.Waited {
 			f.encode(now, wholeFirst, spareSpan)
 		} else {
-			spread := s.spread(crowd)
-			f.encode(now, s.choose(size), max(spareSpan, spread/2))
-			f.pause = max(min(crowd.Queue, sparePause), upTo(spread))
+			f.encode(now, s.choose(size), max(spareSpan, s.spread(crowd)))
+			f.pauseSpares(min(crowd.Queue, sparePause))
 		}
 	} else {
 		f.send(now, 1, size)
