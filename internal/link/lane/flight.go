@@ -47,14 +47,6 @@ func (f *flight) encode(now time.Time, c code, span time.Duration) {
 	f.pieces, f.needed, f.dueAt, f.gap = c.split(f.whole), c.need, now, span/time.Duration(c.spare)
 }
 
-// pauseSpares has the first spare piece wait so much longer than a code of spareSpan would. The last then leaves no later than it must.
-func (f *flight) pauseSpares(pause time.Duration) {
-	spares := time.Duration(len(f.pieces) - f.needed)
-	first, last := max(f.gap, pause+spareSpan/spares), max(f.gap*spares, pause+spareSpan)
-	f.gap = (last - first) / max(spares-1, 1)
-	f.pause = first - f.gap
-}
-
 // send has the segment sent so many times, or until it is acknowledged. It goes
 // whole, unless it is larger than limit.
 func (f *flight) send(at time.Time, times, limit int) {

@@ -210,8 +210,9 @@ func (s *sender) cut(now time.Time, size int) *flight {
 		if crowd.Waited {
 			f.encode(now, wholeFirst, spareSpan)
 		} else {
-			f.encode(now, s.choose(size), max(spareSpan, s.spread(crowd)))
-			f.pauseSpares(min(crowd.Queue, sparePause))
+			spread := s.spread(crowd)
+			f.encode(now, s.choose(size), max(spareSpan, spread/2))
+			f.pause = max(min(crowd.Queue, sparePause), upTo(spread))
 		}
 	} else {
 		f.send(now, 1, size)
