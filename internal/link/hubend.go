@@ -41,6 +41,7 @@ type hubEnd struct {
 	knowsWindow bool
 	askedDate   bool
 	claiming
+	stallCheck stallCheck
 }
 
 func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
@@ -60,7 +61,7 @@ func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, 
 	if e.member.hub.onDate != nil && !e.askedDate && !c.foreign {
 		e.askedDate = c.lane(controlLane).Queue([]byte{controlDate}, false) == nil
 	}
-	e.welcome, e.copies, e.standby = nil, 0, nil
+	e.welcome, e.copies, e.standby, e.stallCheck.isOpen = nil, 0, nil, false
 	e.member.noticeAt.Store(nil)
 	if from != c.route {
 		c.route.endTCP()
@@ -154,6 +155,9 @@ func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) dat
 			c.flow.LeaveGap(e.calledAt, callGap)
 		}
 	}
+	if p.Ask {
+		e.stallCheck.noteProbe(time.Now(), c.pacer.least)
+	}
 	isCopy := e.copies > 0
 	if isCopy {
 		e.copies--
@@ -176,7 +180,7 @@ func (e *hubEnd) waitsForKnock() bool { return e.standby != nil && e.standby.new
 func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	if c.proven {
 		e.claim(c, now)
-		return time.Time{}, c.lastHeard.Add(c.patience())
+		return e.checkForStall(c, now), c.lastHeard.Add(c.patience())
 	}
 	if e.copies > 0 {
 		if next = c.lastSent.Add(welcomeGap); !now.Before(next) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"crest/internal/link/budget"
+	"crest/internal/link/lane"
 	"crest/internal/link/share"
 	"crest/internal/model/config"
 )
@@ -81,6 +82,7 @@ type Listener struct {
 	clones     chan string
 	successor  atomic.Pointer[keyHint]
 	copies     copies
+	checked    checkedLinks
 	errands    chan func()
 	amending   func(cloudlet string) bool
 	background sync.WaitGroup
@@ -239,10 +241,15 @@ func (l *Listener) Usage(id string) Usage {
 
 // Pace returns what a cloudlet's link has measured of its delays, or zero if it is not enrolled.
 func (l *Listener) Pace(id string) share.Pace {
-	if m := l.fleet.named(id); m != nil {
-		return m.flow.Pace(time.Now())
+	m, now := l.fleet.named(id), time.Now()
+	if m == nil {
+		return share.Pace{}
 	}
-	return share.Pace{}
+	pace := m.flow.Pace(now)
+	if conn := m.conn(); conn != nil && pace.RoundTrip >= lane.DistantFrom {
+		pace.Stalled = conn.hasStalled(now)
+	}
+	return pace
 }
 
 func (l *Listener) receive(d datagram, from route) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/model/config"
+	"crest/internal/step/tally"
 )
 
 // A question's deadline is first set for a satellite link of the declared rate. It is then
@@ -22,6 +23,8 @@ type Pace struct {
 	Shared bool
 	// BehindTerminal says that a terminal holds it back more than the hub's own line does.
 	BehindTerminal bool
+	// Stalled says that a distant link has answered none of several probes before a cut, and has been silent since.
+	Stalled bool
 }
 
 // longestTrip bounds how far a deadline is put off.
@@ -56,9 +59,20 @@ func (c *Coordinator) followPaces() {
 			if !q.replaced && q.sent.After(c.followedAt) || justReached(q.lagsAt) || justReached(q.deadline) {
 				c.putOff(p, q)
 			}
+			c.giveUpIfStalled(p, q)
 		}
 	}
 	c.followedAt = c.now
+}
+
+// giveUpIfStalled has a question about an epoch's own cut be overdue, once a stalled link would have been heard if it had healed by that cut.
+func (c *Coordinator) giveUpIfStalled(p *peer, q *question) {
+	if q.At() != tally.Final || q.lagsAt.IsZero() || !q.sent.Before(q.due) || q.overdue(c.now) || !c.reached(q.due.Add(lagAfter)) {
+		return
+	}
+	if pace := p.pace(); pace.Stalled && c.reached(q.due.Add((pace.RoundTrip+grace)/2)) {
+		q.lagsAt, q.deadline = earlier(q.lagsAt, c.now), c.now
+	}
 }
 
 func (c *Coordinator) putOff(p *peer, q *question) {

@@ -30,8 +30,8 @@ const (
 	usualSlack, mostSlack = time.Second, 3 * time.Second
 	crowdedProbes         = 2
 	probeBytes            = 100
-	// distantFrom is twice the round trip of a usual satellite link.
-	distantFrom = 1200 * time.Millisecond
+	// DistantFrom is twice the round trip of a usual satellite link.
+	DistantFrom = 1200 * time.Millisecond
 	// A silence of more than longestLoss is an outage.
 	longestLoss = 10 * time.Second
 )
@@ -232,7 +232,7 @@ func (s *sender) cut(now time.Time, size int) *flight {
 // spread returns the time over which a fleet that answers at one moment scatters its packets. If all chose the same pause, they would
 // reach the hub's line in bursts that its queue cannot hold. The whole fleet waits for a distant link, so that waits for no fleet.
 func (s *sender) spread(crowd Crowd) time.Duration {
-	if s.path.least < distantFrom {
+	if s.path.least < DistantFrom {
 		return min(crowd.Fleet, mostSpread)
 	}
 	return 0

@@ -225,6 +225,7 @@ type Pace struct {
 	HeldAgo        time.Duration
 	Shared         bool
 	BehindTerminal bool
+	Stalled        bool
 }
 
 // Pace takes the quickest of the last round trips, so that one stall counts for nothing.
