@@ -11,7 +11,7 @@ import (
 
 // A fleet's votes would overflow the hub's line if they all left at the learning cut, and most would be sent again. So each quiet cloudlet
 // has its turn, which the hub knows too. The turns take a part of the lead that the fleet's size and its hub's line have added.
-const turnsShare, longestTurn = 10, 2500 * time.Millisecond
+const turnsShare, longestTurn = 16, 2500 * time.Millisecond
 
 // turnOf returns how long after a cut a quiet cloudlet affirms it.
 func turnOf(id string, at tally.Moment, s rules.Settings) time.Duration {
