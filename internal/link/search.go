@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -163,7 +164,7 @@ func (d *Dialer) step(now time.Time) time.Time {
 		d.visit(v.route.remote)
 		from := now.Add(visitGap)
 		if d.search.visitAt = from; !now.Before(d.directTo) {
-			d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)), d.epoch))
+			d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)+d.visitsEarlyBy(now)), d.epoch))
 		}
 	}
 	return d.search.visitAt
@@ -196,6 +197,11 @@ func (d *Dialer) visit(working netip.AddrPort) {
 			}
 		}
 	}
+}
+
+// visitsEarlyBy spreads a large fleet's visits. All at once, they would overflow a follower's line, and push the leader's packets off it.
+func (d *Dialer) visitsEarlyBy(now time.Time) time.Duration {
+	return d.flow.Crowd(now).Fleet * time.Duration(d.self.public()[0]) / math.MaxUint8
 }
 
 // untilVisit returns how long after a time on the hub's clock the next visit is due.
