@@ -45,3 +45,24 @@ func TestAFleetsAnswersAtTheCutDoNotOverflowAShortQueue(t *testing.T) {
 		}
 	})
 }
+
+// A follower's queue holds under a third of a region's knocks, and the leader's packets must find room there just before the cut.
+func TestAFleetsKnocksBeforeTheCutAreSpread(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		const fleet, slice = 100, 50 * time.Millisecond
+		r.hubKbps = fleet
+		r.standingBy(fleet, 0, 0)
+		r.sleepToCut(1)
+		var all, busiest int
+		for from := time.Now().Add(-2 * time.Second); from.Before(time.Now()); from = from.Add(slice) {
+			bytes := 0
+			for _, s := range r.sites {
+				bytes += s.up.since(from) - s.up.since(from.Add(slice))
+			}
+			all, busiest = all+bytes, max(busiest, bytes)
+		}
+		if all < fleet*ackCost || 3*busiest > all {
+			t.Errorf("%d of %d bytes left within %v", busiest, all, slice)
+		}
+	})
+}

@@ -59,3 +59,27 @@ func TestAStragglerThatWaitsForCompanyIsNotLeftOut(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
 	}
 }
+
+func TestARankingWaitsForAStalledLinkOnlyUntilItCouldHaveBeenHeard(t *testing.T) {
+	const trip = 1800 * time.Millisecond
+	for _, c := range []struct {
+		stalled      bool
+		answersAfter time.Duration
+		want         [][2]int
+		within       time.Duration
+	}{
+		{false, 1300 * time.Millisecond, [][2]int{{5, 0}}, 1300 * time.Millisecond},
+		{true, trip / 2, [][2]int{{5, 0}}, trip / 2},
+		{true, 1300 * time.Millisecond, [][2]int{{4, 1}, {5, 0}}, time.Second},
+	} {
+		f := lateFleet(t, map[string]time.Duration{"p1": c.answersAfter})
+		f.hears()
+		f.byID["p1"].Pace = func() Pace { return Pace{RoundTrip: trip, Stalled: c.stalled} }
+		if f.runUntil(125 * time.Second); !slices.Equal(f.sizes(1), c.want) {
+			t.Fatalf("%+v: the revisions have %v producers and missing", c, f.sizes(1))
+		}
+		if first := f.published[len(f.published)-len(c.want)]; first.PublishedAt.Sub(first.EndsAt) > c.within {
+			t.Errorf("%+v: the ranking came after %v", c, first.PublishedAt.Sub(first.EndsAt))
+		}
+	}
+}
