@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,7 +77,13 @@ func TestAFleetThatAnswersAtOnceRepeatsNothing(t *testing.T) {
 			}
 			return sent / len(ups)
 		}
-		if alone, together := cost(c.ups[:1]), cost(c.ups); together > alone*21/20 {
+		// Spare pieces leave at random times, so now and then an answer is acknowledged before its last.
+		lone := make([]int, 15)
+		for i := range lone {
+			lone[i] = cost(c.ups[:1])
+		}
+		slices.Sort(lone)
+		if alone, together := lone[len(lone)/2], cost(c.ups); together > alone*21/20 {
 			t.Errorf("an answer takes %d bytes alone, and %d among the fleet's", alone, together)
 		}
 	})
