@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"crest/internal/base/wire"
@@ -302,11 +303,15 @@ type connView struct {
 	clock                    clockSample
 	hubKey                   ed25519.PublicKey
 	unanswered               time.Time
+	// hasRepeatedInVain says that two timeouts in a row have passed on some lane.
+	hasRepeatedInVain bool
 }
 
 // overdue reports whether the hub has owed an answer for so long that the link no longer counts as working.
+// After a stall, timeouts are so long that one lost packet would look like that.
 func (v connView) overdue() bool {
-	return !v.unanswered.IsZero() && time.Since(v.unanswered) > overdueAfter
+	owedFor := time.Since(v.unanswered)
+	return !v.unanswered.IsZero() && (owedFor > overdueAfter && v.hasRepeatedInVain || owedFor > 2*overdueAfter)
 }
 
 // moveTo has a cloudlet's Conn take another way to its hub, which follows.
@@ -320,7 +325,10 @@ func (c *Conn) moveTo(r route) {
 
 func viewOf(c *Conn) (s connView) {
 	e := c.end.(*cloudletEnd)
-	c.locked(func() { s = connView{e.doubted, e.unknown, c.proven, c.route, e.best, e.hubKey, unanswered(c)} })
+	c.locked(func() {
+		inVain := slices.ContainsFunc(c.lanes[:], func(l *lane.Lane) bool { return l != nil && l.HasRetriedInVain() })
+		s = connView{e.doubted, e.unknown, c.proven, c.route, e.best, e.hubKey, unanswered(c), inVain}
+	})
 	return s
 }
 

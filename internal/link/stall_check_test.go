@@ -40,3 +40,28 @@ func TestAHubKnowsByTheCutWhichDistantLinksHaveStalled(t *testing.T) {
 		}
 	})
 }
+
+// A cloudlet holds its answer at the cut back while the hub is overdue.
+func TestOneLostPacketAfterAStallDoesNotMakeTheHubOverdue(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		distant := shape{kbps: 22, delay: 900 * time.Millisecond}
+		s := r.add(22, 0, distant)
+		r.startHub()
+		up, _ := s.connect(time.Minute)
+		sendOver := func(way shape, lasting time.Duration) {
+			s.up.set(way)
+			must(0, up.SendDispatch([]byte("call"), false))
+			time.Sleep(lasting)
+			s.up.set(distant)
+		}
+		sendOver(distant, 10*time.Second)
+		sendOver(shape{kbps: 22, delay: 12 * time.Second}, 20*time.Second)
+		time.Sleep(15 * time.Second)
+		sendOver(shape{kbps: 22, cut: true}, 100*time.Millisecond)
+		for began := time.Now(); up.AwaitsAck(); time.Sleep(100 * time.Millisecond) {
+			if s.dialer.State().Overdue {
+				t.Fatalf("the hub is overdue after %v", time.Since(began))
+			}
+		}
+	})
+}

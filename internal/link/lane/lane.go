@@ -119,6 +119,9 @@ func (l *Lane) Unsent() int { return len(l.out.unsent) }
 // Retrying reports whether a timeout has passed since the last acknowledgement.
 func (l *Lane) Retrying() bool { return l.out.timeouts > 0 }
 
+// HasRetriedInVain reports whether two have.
+func (l *Lane) HasRetriedInVain() bool { return l.out.timeouts > 1 }
+
 // Pending returns the bytes that the peer has yet to acknowledge, sent or not.
 func (l *Lane) Pending() int { return len(l.out.unsent) + l.out.inFlight() }
 
