@@ -34,6 +34,7 @@
 // epoch ends: about 5 KB at first, or 15 KB with 64 districts. With `hub_line`, the hub starts early enough. The hub also tells
 // each cloudlet how long the whole fleet's acknowledgements take on that line, so that none repeats its answer too soon.
 // By the same time, each scatters its answer at the cut and that answer's spare pieces at random, so that no burst overflows the line's queue.
+// Before each cut, the hub checks which of a large fleet's distant links have stalled (stall_check.go), so that no ranking waits long for those.
 //
 // Hubs that are 50 ms apart or more are taken to reach each other over that line too. The leader then shares it like this:
 //

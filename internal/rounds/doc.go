@@ -45,7 +45,7 @@
 //
 //   - At each learning cut, and at the epoch's end, the cloudlet makes the cut durable. Then it affirms the cut, unasked: one
 //     message with the cuts, the log's hash and the new votes. Its stand-in answers the questions that waited for that cut.
-//     Without the affirmation the cloudlet is missing, even if it has no reports.
+//     Without the affirmation the cloudlet is missing, even if it has no reports. At the learning cut, a large fleet takes turns (turns.go).
 //   - After each ranking, the stand-in sends each report's event, what moves and closings need, and an excerpt of the catalog.
 //     The cloudlet keeps them.
 //   - When a revision or a closing needs an older part of the log, the cloudlet sends what the hub lacks of it.
@@ -111,7 +111,7 @@
 // it under `teaching`. It is in no score.
 //
 //   - If a cloudlet is silent for 0.8 s, or 1.25 round trips, plus its bytes' time, the ranking goes without it 0.2 s later, but
-//     not before 1.25 s after the epoch's end.
+//     not before 1.25 s after the epoch's end. A distant link that is known to have stalled gets only 0.1 s more than its way up.
 //   - If a cloudlet is late, but has been heard since the epoch's end, the ranking waits while it is still heard, for up to 3 s
 //     after the end. A hub that is behind, in CPU or on its own line, adds its own delay. If that wait is in vain, the next
 //     rankings do not repeat it until one has counted the cloudlet.
