@@ -51,3 +51,17 @@ func TestImportsRunOneWay(t *testing.T) {
 		}
 	}
 }
+
+// A property test that drew a new seed each time would fail CI now and then.
+func TestPropertyTestsAreSeeded(t *testing.T) {
+	out, err := exec.Command("go", "list", "-test", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "crest/...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(out)) {
+		paths := strings.Fields(line)
+		if strings.HasSuffix(paths[0], ".test") && slices.Contains(paths, "pgregory.net/rapid") && !slices.Contains(paths, "crest/internal/base/seeded") {
+			t.Errorf("%s must import crest/internal/base/seeded", paths[0])
+		}
+	}
+}

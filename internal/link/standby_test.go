@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 // standingBy returns a fleet that has had standby sessions with hubs 1 and 2 for an epoch, at a cut.

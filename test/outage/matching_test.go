@@ -11,7 +11,7 @@ import (
 func TestAPanicInCountingStopsNoCloudletAndNoCall(t *testing.T) {
 	r := start(t, plan{})
 	r.lost = true // the cloudlet never answers for the epochs that hold the call
-	r.plant(r.layout.Cloudlets[far], "step/tally/count.go", "func (w *Window) count(", `for _, v := range w.Votes { if v.Danger { panic("planted") } }`)
+	r.plant("counting", r.layout.Cloudlets[far])
 	r.tellAtOnce(far, regionalFire(0), 1000) // A quiet cloudlet would leave the matching to the hub.
 	r.tell(near, market, 3)
 	r.ranked(market)
@@ -29,7 +29,7 @@ func TestAPanicInCountingStopsNoCloudletAndNoCall(t *testing.T) {
 func TestAPanicInMatchingThatEveryNodeMeetsCostsOnlyThoseReportsTheirEvent(t *testing.T) {
 	r := start(t, plan{})
 	r.lost = true // a sound matcher would give other rankings
-	r.plantAt(slices.Concat(r.layout.Hubs, r.layout.Cloudlets), "step/catalog/match.go", "func (m *Matcher) choose(", `if f.Danger { panic("planted") }`)
+	r.plant("matching", slices.Concat(r.layout.Hubs, r.layout.Cloudlets)...)
 	r.tellAtOnce(far, regionalFire(0), 1000) // It matches for itself, and the hub does for the others.
 	r.tell(near, market, 3)
 	id := r.ranked(market)[0]

@@ -2,6 +2,8 @@ package outage
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,38 +12,58 @@ import (
 	"testing"
 
 	"crest/internal/ops/cluster"
+	"crest/internal/ops/cluster/clustertest"
 )
 
-// plant starts the cluster again, with a node that has a statement at the start of one function.
-func (r *rig) plant(node cluster.Node, file, function, statement string) {
-	r.Helper()
-	r.plantAt([]cluster.Node{node}, file, function, statement)
+// plants are statements for the start of a function, each in a package of its own. One program has them all, and its environment chooses.
+var plants = map[string]struct{ file, function, statement string }{
+	"counting": {"step/tally/count.go", "func (w *Window) count(", `for _, v := range w.Votes { if v.Danger { panic("planted") } }`},
+	"matching": {"step/catalog/match.go", "func (m *Matcher) choose(", `if f.Danger { panic("planted") }`},
+	"learning": {"step/learn/draft.go", "func newDraft(", `for _, e := range in.Evidence { if e.Danger { panic("planted") } }`},
+	"rounds":   {"rounds/coordinator.go", "func (c *Coordinator) Advance(", `if c != nil { panic("planted") }`},
+	"reading":  {"step/feature/extract.go", "func (r *reading) read(", `if rep.Text == "poison" { panic("planted") }`},
 }
 
-func (r *rig) plantAt(nodes []cluster.Node, file, function, statement string) {
+// plantingFlags writes the changed files to dir.
+func plantingFlags(dir string) ([]string, error) {
+	replace := map[string]string{}
+	for name, p := range plants {
+		path, err := filepath.Abs(filepath.Join("../../internal", p.file))
+		source, failure := os.ReadFile(path)
+		if err = errors.Join(err, failure); err != nil {
+			return nil, err
+		}
+		before, after, found := strings.Cut(string(source), p.function)
+		if !found {
+			return nil, fmt.Errorf("%s has no %q; move the planted panic to where that code is", p.file, p.function)
+		}
+		changed := strings.Replace(before, "\nimport ", "\nimport environment \"os\"\nimport ", 1) + p.function +
+			strings.Replace(after, "{\n", "{\nif isPlanted {"+p.statement+"}\n", 1) +
+			fmt.Sprintf("var isPlanted = environment.Getenv(\"CREST_PLANTED\") == %q\n", name)
+		replace[path] = filepath.Join(dir, name+".go")
+		if err := os.WriteFile(replace[path], []byte(changed), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // it holds only strings
+	index := filepath.Join(dir, "overlay.json")
+	return []string{"-overlay", index}, os.WriteFile(index, overlay, 0o600)
+}
+
+// plant starts the cluster again, with one of the plants at some nodes.
+func (r *rig) plant(name string, nodes ...cluster.Node) {
 	r.Helper()
-	path, err := filepath.Abs(filepath.Join("../../internal", file))
-	r.must(err)
-	source, err := os.ReadFile(path)
-	r.must(err)
-	before, after, found := strings.Cut(string(source), function)
-	if !found {
-		r.Fatalf("%s has no %q; move the planted panic to where that code is", file, function)
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{
-		path: r.write("planted.go", before+function+strings.Replace(after, "{\n", "{\n"+statement+"\n", 1)),
-	}})
-	r.must(err)
-	planted := filepath.Join(r.TempDir(), "crest")
-	// Other tests' clusters are running.
-	build := exec.Command("nice", "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", r.write("overlay.json", string(overlay)), "-o", planted, "crest/cmd/crest")
-	if out, err := build.CombinedOutput(); err != nil {
-		r.Fatalf("build: %v\n%s", err, out)
-	}
+	planted := clustertest.BuildAs(r, "planted", func() ([]string, error) { return plantingFlags(r.TempDir()) })
 	r.nodes.Stop()
-	for _, node := range nodes {
-		node.Command[slices.Index(node.Command, "--config")-2] = planted
+	for _, all := range [][]cluster.Node{r.layout.Hubs, r.layout.Cloudlets} {
+		for i, node := range all {
+			if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.ID == node.ID }) {
+				node.Command[slices.Index(node.Command, "--config")-2] = planted
+				all[i].Command = append([]string{"env", "CREST_PLANTED=" + name}, node.Command...)
+			}
+		}
 	}
+	var err error
 	r.nodes, err = cluster.Start(r.layout, cluster.Supervision{OnCrash: func(err error) { r.Error(err) }})
 	r.must(err)
 	for _, node := range slices.Concat(r.layout.Cloudlets, r.layout.Hubs) {
@@ -60,7 +82,7 @@ func (r *rig) awaitFault(words string) {
 // A sound crest verifies the rankings at the end.
 func TestAPanicInLearningStopsNeitherRankingsNorCalls(t *testing.T) {
 	r := start(t, plan{})
-	r.plant(r.layout.Hubs[0], "step/learn/draft.go", "func newDraft(", `for _, e := range in.Evidence { if e.Danger { panic("planted") } }`)
+	r.plant("learning", r.layout.Hubs[0])
 	r.tell(near, market, 3)
 	id := r.ranked(market)[0]
 
@@ -79,7 +101,7 @@ func TestAPanicInLearningStopsNeitherRankingsNorCalls(t *testing.T) {
 func TestAPanicInTheRoundsStopsNoCall(t *testing.T) {
 	r := start(t, plan{})
 	r.settled()
-	r.plant(r.layout.Hubs[0], "rounds/coordinator.go", "func (c *Coordinator) Advance(", `if c != nil { panic("planted") }`)
+	r.plant("rounds", r.layout.Hubs[0])
 	r.awaitFault("the rounds failed")
 	r.call(household(1, attic))
 	r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 })

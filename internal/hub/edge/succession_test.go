@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/hub/peers"
 )
 

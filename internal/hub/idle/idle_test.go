@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/hub/idle"
 	"crest/internal/workload/generate"
 )

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"crest/internal/base/ports"
+	_ "crest/internal/base/seeded"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 	"crest/internal/model/config"

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 func TestShrinkKeepsExactlyTheFaultsThatAFailureNeeds(t *testing.T) {

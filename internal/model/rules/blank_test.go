@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 func TestCloudletsTakeTheGazetteerOfAnyValidRulingsAndPlaces(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/step/catalog"
 )
 

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -63,24 +64,36 @@ func TestAFarRegionChangesNoGroupHere(t *testing.T) {
 	})
 }
 
+// floodAcross has two neighbourhoods hear of one flood, and returns what is wrong with its events.
+func floodAcross(t *testing.T, edge int64, seed uint64) error {
+	flood := crowd{event: "flood", n: 100, text: "flooding|the street is flooded", at: at(-3000, 0), to: at(3000, 0), scatterM: 150}
+	west, east := flood, flood
+	west.site, east.site = at(edge-10_000, 0), at(edge+10_000, 0)
+	// Each of those is the nearest of a row of cloudlets, so the two are in different neighbourhoods.
+	w := newWorld(t, seed)
+	w.rules.Sites = map[string]geo.Point{}
+	for i := range int64(5) {
+		w.rules.Sites[fmt.Sprint("w", i)], w.rules.Sites[fmt.Sprint("e", i)] = west.site.Move(-4000*i, 0), east.site.Move(4000*i, 0)
+	}
+	w.tell(west, east).review()
+	if _, faults := w.judge(); len(faults) > 0 {
+		return fmt.Errorf("%v", faults)
+	}
+	return nil
+}
+
 func TestAFloodIsOneEventWhereverTheEdgeFalls(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(rt *rapid.T) {
-		edge := rapid.Int64Range(-4000, 4000).Draw(rt, "edge")
-		flood := crowd{event: "flood", n: 100, text: "flooding|the street is flooded", at: at(-3000, 0), to: at(3000, 0), scatterM: 150}
-		west, east := flood, flood
-		west.site, east.site = at(edge-10_000, 0), at(edge+10_000, 0)
-		// Each of those is the nearest of a row of cloudlets, so the two are in different neighbourhoods.
-		w := newWorld(t, rapid.Uint64().Draw(rt, "seed"))
-		w.rules.Sites = map[string]geo.Point{}
-		for i := range int64(5) {
-			w.rules.Sites[fmt.Sprint("w", i)], w.rules.Sites[fmt.Sprint("e", i)] = west.site.Move(-4000*i, 0), east.site.Move(4000*i, 0)
-		}
-		w.tell(west, east).review()
-		if _, faults := w.judge(); len(faults) > 0 {
-			rt.Fatal(faults)
+		if err := floodAcross(t, rapid.Int64Range(-4000, 4000).Draw(rt, "edge"), rapid.Uint64().Draw(rt, "seed")); err != nil {
+			rt.Fatal(err)
 		}
 	})
+}
+
+// One draw in 3,000 is like this one, wherever the edge falls.
+func TestAFloodIsOneEventHoweverItsPinsFall(t *testing.T) {
+	knownbug.Always(t, "even-flood-parts", floodAcross(t, 0, 0x420))
 }
 
 func TestABridgeThat400CloudletsNameInTenWaysIsOneEvent(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 func TestTheBuiltInTableIsWhole(t *testing.T) {

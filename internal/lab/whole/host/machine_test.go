@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 // oneProcess stands in for the changed runtime, where a test has one goroutine.

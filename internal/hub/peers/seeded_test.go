@@ -1,0 +1,3 @@
+package peers
+
+import _ "crest/internal/base/seeded"
