@@ -153,6 +153,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			return err
 		}
 		group.Go(func() error { return collector.Run(ctx) })
+		group.Go(func() error { h.operations.Recall(ctx); return nil })
 		group.Go(func() error { postman.Run(ctx, h.ledger); return nil })
 		group.Go(func() error { memos.Steward.Run(ctx); return nil })
 		group.Go(func() error { return carried.Run(ctx) })

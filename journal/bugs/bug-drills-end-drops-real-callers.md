@@ -13,4 +13,4 @@ The cause was one: the hubs judge a sender, and everything around a switch judge
 
 - **Rejected:** Taking all that a drill has from before its start for real. One real call in a staged crowd would then make every actor of that crowd real.
 - **Cost:** For three hours after a drill, "this is not a drill" or a line that begins with "real" makes a call. The fact that begins an operation holds a 48-bit hash of each real caller of the drill, which a purge leaves. A cloudlet with unread reports reads the drill's log once more as it follows. That was not timed.
-- **Still open:** If the plea is at one cloudlet and "this is not a drill" waits at another, those words get a row and the plea stays in the drill. Nothing can yet ask an ended operation for one sender's calls. The mark is `late-word-misses-a-drills-call`.
+- **Fixed later:** [The plea is at one cloudlet, and "this is not a drill" waits at another](bug-late-word-misses-a-drills-call.md).

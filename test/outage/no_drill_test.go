@@ -44,3 +44,27 @@ func TestAVictimWhoSaysThatItIsNoDrillComesFirstAndIsCarried(t *testing.T) {
 		})
 	}
 }
+
+func TestSayingThatItIsNoDrillReachesACallAtAnotherCloudletAfterTheSwitch(t *testing.T) {
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	r.post(near, "application/json", []byte(`{"reporter": "actor", "text": "My baby is not breathing, 40 Oak Avenue"}`))
+	r.post(near, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`))
+	r.wantText("/v1/calls", "40 Oak Avenue")
+	r.wantText("/v1/calls", "30 Ash Street")
+	heal := cut(r, far)
+	r.call(report.Report{Reporter: "ana", Text: report.NoDrill})
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	heal()
+	r.awaitFollowing()
+	r.wantText("/v1/calls", "30 Ash Street")
+	r.crest("operation", "purge", "spring")
+	r.crest("operation", "start", "second storm", "--carry")
+	r.wantText("/v1/calls", "30 Ash Street")
+	for _, row := range get[callsPage](r, "/v1/calls").Calls {
+		if row.Reporter != "ana" || row.State != call.Open || row.Urgency > 100 {
+			t.Errorf("the storm has %+v", row)
+		}
+	}
+}

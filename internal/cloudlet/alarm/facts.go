@@ -37,6 +37,7 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 		c.Persons = of.Persons()
 	}
 	if isCall {
+		c.DeniesDrill = got.deniesDrill
 		c.Hazards = uint64(got.Kinds &^ r.kindsOfSafety())
 		if got.Unread {
 			c.Language = call.Foreign

@@ -34,7 +34,7 @@ const (
 type reading struct {
 	store.Saved
 	feature.Features
-	muted bool
+	muted, deniesDrill bool
 }
 
 // reader reads one cloudlet's reports by the rules and the catalog of one moment.
@@ -64,17 +64,14 @@ func (r reader) read(saved store.Saved) *reading {
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()
 	}
-	switch {
-	case r.Rules.Settings.Drill && saved.Report.SaysNoDrill():
-		vote.Danger, vote.Plight.Signs = true, vote.Plight.Signs|plight.NoDrill
-	case r.operations.HeedsNoDrill(saved.Received) && saved.Report.SaysNoDrill(): // It is sent after the drill, and needs no mark there.
-		vote.Danger = true
+	deniesDrill := (r.Rules.Settings.Drill || r.operations.HeedsNoDrill(saved.Received)) && saved.Report.SaysNoDrill()
+	if vote.Danger = vote.Danger || deniesDrill; deniesDrill && r.Rules.Settings.Drill { // After the drill it adds no urgency.
+		vote.Plight.Signs |= plight.NoDrill
 	}
 	if vote.Danger = vote.Danger && !saved.Report.Withdraws; vote.Danger {
 		vote.Plight.Signs |= r.signsIn(saved.Report.Remarks)
 	}
-	return &reading{saved, vote.Features, !heard && saved.Report.Reporter != report.Crowd} // that name is many strangers'
-
+	return &reading{saved, vote.Features, !heard && saved.Report.Reporter != report.Crowd, deniesDrill} // that name is many strangers'
 }
 
 // signsIn weighs an imported call's other cells, so that it is as grave in whichever column that was typed.

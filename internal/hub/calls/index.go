@@ -26,6 +26,7 @@ const (
 	callersTable   = 'r' // a log by mark: a sender who has called
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
 	writersTable   = 'R' // mark, entry: the names that it has
+	denialsTable   = 'd' // a message's key: nothing, if it denies a drill and no entry has yet recalled its sender's from there
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
 	historyTable = 'h' // row, moment, role, key: an item

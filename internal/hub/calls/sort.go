@@ -63,6 +63,9 @@ func (s *sorter) take(e *call.Entry) {
 	for _, answer := range e.Texted {
 		s.noteTexted(answer)
 	}
+	for _, messageKey := range e.Recalls {
+		s.put(key(denialsTable, messageKey), nil)
+	}
 	for _, q := range e.Quotes {
 		addQuote(q)
 	}
@@ -141,6 +144,9 @@ func (s *sorter) changed(messageKey uint64) {
 // add takes a reading of a message, unless the index has one as good.
 func (s *sorter) add(reading *scene.Message) {
 	m := s.message(reading.Key)
+	if reading.DeniesDrill && !m.DeniesDrill {
+		s.put(key(denialsTable, reading.Key), []byte{1})
+	}
 	if !m.hasCome() {
 		s.keep(reading)
 	} else if best, differs := m.With(reading); differs {

@@ -108,6 +108,9 @@ func (o operationMemory) isFollowedBy(cloudlet string) bool {
 
 // withoutEnded leaves out of an entry what belongs to an operation that is over.
 func (o operationMemory) withoutEnded(e *call.Entry) *call.Entry {
+	if len(e.Recalls) > 0 {
+		return e
+	}
 	wasClosed := func(key uint64) bool {
 		return slices.ContainsFunc(o.began, func(b keptFact[*beganFact]) bool { _, found := slices.BinarySearch(b.Fact.Closed, key); return found })
 	}

@@ -29,6 +29,7 @@
 // Unless it is closed, it goes on to the next operation with its sender's later words and the decisions on it. Each cloudlet is told
 // who those senders are, and keeps what they have written there. Into another drill, the message that shows a sender to be real goes along even if it is closed. The
 // first rankings after a real operation also count what that one had not ranked, copies that were carried by hand too.
+// If a sender's word that it is no drill comes only after the switch, the leader fetches their messages from the ended drill: see recall.go.
 //
 // # Ended operations
 //

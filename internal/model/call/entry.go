@@ -46,6 +46,8 @@ type Entry struct {
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Quotes are messages that a hub took while it was in a minority.
 	Quotes []*Quote `json:"quotes,omitempty"`
+	// Recalls has the keys of some messages that deny a drill which has ended. The Quotes are then what their senders had left in it.
+	Recalls []uint64 `json:"recalls,omitempty"`
 	// Carried is only in the first entries of an operation.
 	Carried *Carried `json:"carried,omitempty"`
 	// Texted has the keys of some answers that a gateway has taken.

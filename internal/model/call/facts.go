@@ -22,6 +22,8 @@ type Facts struct {
 	MentionsSender bool `json:"mentions_sender,omitempty"`
 	// DeniesDanger means that its sender has answered that no life is in danger.
 	DeniesDanger bool `json:"denies_danger,omitempty"`
+	// DeniesDrill means that its sender says that it is no drill, during one or soon after.
+	DeniesDrill bool `json:"denies_drill,omitempty"`
 
 	// Whose says whom a later message puts at its place.
 	Whose Whose `json:"whose,omitempty"`
@@ -101,7 +103,7 @@ func (p *Persons) AreAmong(earlier *Persons) bool {
 	return !otherSex && !slices.ContainsFunc(p.Nouns, func(noun uint16) bool { return !slices.Contains(earlier.Nouns, noun) })
 }
 
-// The bits of the facts' first number, the commonest lowest. Three choices of two bits each lie above them.
+// The bits of the facts' first number, the commonest lowest. Three choices of two bits each lie below the last.
 const (
 	aboutSenderFact = 1 << iota
 	hazardsFact
@@ -125,6 +127,9 @@ const (
 	whoseFact  = languageFact << 2
 	reliefFact = whoseFact << 2
 	choiceMask = 3
+
+	deniesDrillFact = reliefFact << 2
+	factBits        = 25
 )
 
 func (x *Facts) bits() uint64 {
@@ -132,12 +137,13 @@ func (x *Facts) bits() uint64 {
 	return bitsOf(
 		x.AboutSenderOnly, x.Hazards != 0, p.Any, len(p.Nouns) > 0, p.Male, p.Female, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender,
 		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField, x.DeniesDanger, x.HarmlessRemarks,
-	) | uint64(x.Language&choiceMask)*languageFact | uint64(x.Whose&choiceMask)*whoseFact | uint64(x.Relief&choiceMask)*reliefFact
+	) | uint64(x.Language&choiceMask)*languageFact | uint64(x.Whose&choiceMask)*whoseFact | uint64(x.Relief&choiceMask)*reliefFact |
+		bitsOf(x.DeniesDrill)*deniesDrillFact
 }
 
 // write gives Written as a step from the time at which the report was received.
 func (x *Facts) write(f fields, received time.Time) {
-	f.Number(factsField, 24, x.bits())
+	f.Number(factsField, factBits, x.bits())
 	if x.Hazards != 0 {
 		f.Number(hazardsField, 64, x.Hazards)
 	}
@@ -151,11 +157,12 @@ func (x *Facts) write(f fields, received time.Time) {
 }
 
 func readFacts(f fields, received time.Time) (x Facts) {
-	bits := f.Number(factsField, 24, 0)
+	bits := f.Number(factsField, factBits, 0)
 	has := func(fact uint64) bool { return bits&fact != 0 }
 	x.AboutSenderOnly, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender = has(aboutSenderFact), has(newSubjectFact), has(onlyPlaceFact), has(mentionsSenderFact)
 	x.LeadsFromOther, x.PlacesNobody, x.Here, x.DeniesDanger = has(leadsFromOtherFact), has(placesNobodyFact), has(hereFact), has(deniesDangerFact)
 	x.Vague, x.Uncounted, x.PeopleInField, x.HarmlessRemarks = has(vagueFact), has(uncountedFact), has(peopleInFieldFact), has(harmlessRemarksFact)
+	x.DeniesDrill = has(deniesDrillFact)
 	x.Persons = Persons{Any: has(anyPersonFact), Male: has(maleFact), Female: has(femaleFact)}
 	x.Language, x.Whose, x.Relief = Language(bits/languageFact&choiceMask), Whose(bits/whoseFact&choiceMask), Relief(bits/reliefFact&choiceMask)
 	if has(hazardsFact) {

@@ -85,12 +85,15 @@ func (l List) FateOf(m Message) Fate {
 
 // HeedsNoDrill reports whether a sender who says at some time that it is no drill has made a call by that: in a drill,
 // and while a call from one may still be followed up. An unknown time may be any.
-func (l List) HeedsNoDrill(t time.Time) bool {
+func (l List) HeedsNoDrill(t time.Time) bool { return len(l.DrillsAt(t)) > 0 }
+
+// DrillsAt returns those that such a sender may mean.
+func (l List) DrillsAt(t time.Time) (drills []Operation) {
 	for i, o := range l {
 		isLast := i == len(l)-1
 		if o.Drill && (t.IsZero() || !t.Before(o.ID.Time()) && (isLast || t.Before(l[i+1].ID.Time().Add(call.FollowFor)))) {
-			return true
+			drills = append(drills, o)
 		}
 	}
-	return false
+	return drills
 }
