@@ -87,6 +87,9 @@ func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 		c.Hazards = uint64(r.trouble(got))
 		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got)
 		c.DeniesDanger = got.Report.NoDanger
+		if r.fireMayReachSender(c, got) {
+			c.Plight.Signs |= plight.Fire
+		}
 		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
 		c.NewSubject = r.isOffSubject(got, c) || !c.OnlyPlaceOrContact && !speaksOfDanger
 	}
@@ -105,6 +108,13 @@ func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 	if c.Language = call.Familiar; !got.Danger && r.mayHideAPlea(got) {
 		c.Language = call.Foreign
 	}
+}
+
+// fireMayReachSender reports whether a later message tells of fire, smoke or gas. A place that it names is elsewhere, unless that is
+// an address, which package scene compares with the call's, or unless its sender speaks of themselves too.
+func (r reader) fireMayReachSender(c *call.Call, got *reading) bool {
+	stands := c.Says == call.FollowUp && got.Stance == feature.Happening && !c.DeniesDanger
+	return stands && r.Extractor.HasFireOrGas(feature.KindSet(c.Hazards)) && (c.Place == "" || c.House != "" || c.MentionsSender)
 }
 
 // isOffSubject reports whether a message that is no call is plainly not about its sender's danger.

@@ -36,7 +36,7 @@ func (r reader) hasteOf(got *reading, c *call.Call) haste {
 	switch {
 	case c.Ticked || c.Plight.Signs&plight.Dying != 0:
 		return atOnce
-	case c.Says == call.Danger || c.HelpsToFind() || !r.isOffSubject(got, c):
+	case c.Says == call.Danger || c.HelpsToFind() || !r.isOffSubject(got, c), c.Plight.Signs&plight.Fire != 0 && !call.IsDoubt(c.Kind):
 		return nextBeat
 	}
 	return nextSlot

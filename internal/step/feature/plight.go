@@ -31,6 +31,9 @@ func (e *Extractor) StatedIn(rep *report.Report) (found Stated) {
 	return found
 }
 
+// HasFireOrGas reports whether some kinds give the sign plight.Fire.
+func (e *Extractor) HasFireOrGas(kinds KindSet) bool { return kinds&(e.sorts.fire|e.sorts.leaks) != 0 }
+
 // readPlight returns how grave a report is in which lives are at stake.
 func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 	people, isCounted := r.headCount(f, inText)
