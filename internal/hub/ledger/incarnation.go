@@ -44,7 +44,7 @@ func (l *Ledger) DeclareLost(reached Reach, at time.Time) error {
 // LeastRevision returns the lowest number that a new revision of an epoch may have.
 func (l *Ledger) LeastRevision(epoch int64) int { return l.view().leastRevision(epoch) }
 
-// leastRevision passes over every number that an earlier incarnation, or the original of a copy,
+// leastRevision passes over every number that an earlier incarnation or operation, or the original of a copy,
 // may have given, which is fewer than one for each millisecond since the epoch began.
 func (m memory) leastRevision(epoch int64) int {
 	settings, doubtedAt := m.headRules().Settings, time.UnixMilli(m.cluster.doubted)
@@ -54,6 +54,9 @@ func (m memory) leastRevision(epoch int64) int {
 	}
 	if m.cluster.doubted > 0 && epoch < settings.EpochOf(doubtedAt) && doubtedAt.After(givenBy) {
 		givenBy = doubtedAt
+	}
+	if began := m.operations.held.Time(); m.operations.mayHaveRanked(epoch, settings) && began.After(givenBy) {
+		givenBy = began
 	}
 	if givenBy.IsZero() {
 		return 1

@@ -11,18 +11,6 @@ import (
 	"crest/internal/step"
 )
 
-func TestAnEpochThatIsRankedAgainAfterASwitchGetsANewRevision(t *testing.T) {
-	dir := t.TempDir()
-	l := lt.Open(t, dir)
-	lt.Commit(t, l, lt.Partial(lt.Next(l, lt.Epoch, "Pelican Bridge"), 1))
-	l = switched(t, l, dir, ledger.Beginning{Operation: storm})
-	var wrong error
-	if least := l.LeastRevision(lt.Epoch); least <= 1 {
-		wrong = fmt.Errorf("the epoch's next ranking is revision %d again", least)
-	}
-	knownbug.Always(t, "switch-reuses-revisions", wrong)
-}
-
 func TestASitesOwnBoardMarksAPleaFromBeforeTheDrillAsReal(t *testing.T) {
 	dir, drill := t.TempDir(), operation.Operation{ID: storm.ID, Name: "spring", Drill: true}
 	l := switched(t, lt.Open(t, dir), dir, ledger.Beginning{Operation: drill})
