@@ -172,6 +172,33 @@ func (s *Store) findShown(key retryKey) (uint64, error) {
 	return seq, err
 }
 
+// findImportedBefore is for a file's row with a time of its own. If an ended operation had that very row, it is done with it, or it would have
+// handed it on. A drill's rows are no one's, and a drill may replay any file, so both operations must be real. Otherwise it returns zero.
+func (s *Store) findImportedBefore(p pending) Result {
+	d := s.current.Load().division
+	if len(d.Shares) == 0 || d.Operations.Running().Drill {
+		return Result{}
+	}
+	seq, err := s.disk.find(p.key)
+	if err != nil || seq == 0 || seq > s.Head() || !s.IsOfAnEndedOperation(seq) {
+		return Result{}
+	}
+	wasIn := d.Operations[0]
+	for _, o := range d.Operations[1:] {
+		if d.scopeOf(o.ID).Began < seq {
+			wasIn = o
+		}
+	}
+	original, err := s.record(seq)
+	if err != nil || original.void() || wasIn.Drill {
+		return Result{}
+	}
+	if known := s.repeatOf(p, seq, original.content); known.Repeated {
+		return known
+	}
+	return Result{}
+}
+
 // MayHaveHad reports whether a report that was sent at some time was saved in any operation. Of a purged drill nothing is left to tell, so it had all of its time.
 func (s *Store) MayHaveHad(r *report.Report, sent time.Time) (bool, error) {
 	list, _ := s.Operations()
