@@ -227,7 +227,7 @@ func (t *text) isFloor(i int) bool {
 	return t.words[i].isNumber() && t.isGlued(i+1) && i+2 < len(t.words) && slices.Contains(floorWords, t.words[i+2].lower)
 }
 
-// endsAStatement reports whether the ith word, a number, is a clock's minutes, or is said of people, as in "family of 4" and "kids: 2".
+// endsAStatement reports whether the ith word, a number, is a clock's minutes, or is said of people, as in "family of 4", "we are 4" and "kids: 2".
 // One that a fraction follows is a house's.
 func (t *text) endsAStatement(i int) bool {
 	if i == 0 || t.isGlued(i) || t.isGlued(i+2) && t.words[i+2].isNumber() || !unicode.IsDigit([]rune(t.words[i+1].lower)[0]) {
@@ -237,7 +237,8 @@ func (t *text) endsAStatement(i int) bool {
 	if strings.TrimSpace(gap) == ":" {
 		return before.isNumber() && gap == ":" || isCounted(before.lower)
 	}
-	return i > 1 && t.isSpaced(i) && slices.Contains(statingWords, before.lower) && isPerson(t.words[i-2].lower)
+	isOfPeople := i > 1 && (slices.Contains(statingWords, before.lower) && isPerson(t.words[i-2].lower) || slices.Contains(countingPairs, t.words[i-2].lower+" "+before.lower))
+	return t.isSpaced(i) && (isOfPeople || slices.Contains(countingVerbs, before.lower))
 }
 
 func (t *text) isCount(i int) bool {

@@ -30,6 +30,8 @@ func TestANumberThatTellsOfSomethingElseIsNoPartOfTheHouse(t *testing.T) {
 	const house = "107 Oak Street"
 	for text, want := range map[string]string{
 		"Trapped family of 4 107 Oak Street": house, "my mother is 82 107 Oak Street": house, "since 10:30 107 Oak Street": house,
+		"we are 4 107 Oak Street": house, "We're 12 107 Oak Street": house, "there are 3 107 Oak Street": house, "somos 6 107 Oak Street": house,
+		"we are at 4 107 Oak Street": "4 107 Oak Street", "we are 4-107 Oak Street": "4-107 Oak Street",
 		"People: 5 107 Oak Street": house, "107 Oak Street 2nd floor": house,
 		"family at 4 107 Oak Street": "4 107 Oak Street", "Address: 4 107 Oak Street": "4 107 Oak Street", "4 107 Oak Street": "4 107 Oak Street",
 		"my family is in 4 107 Oak Street": "4 107 Oak Street", "a family 4 107 Oak Street": "4 107 Oak Street",

@@ -113,4 +113,7 @@ var (
 	floorWords = strings.Fields("floor fl flr story storey piso étage")
 	// statingWords join people to their number or age.
 	statingWords = strings.Fields("of is are aged age de tiene")
+	// These say how many a party are, and name nobody.
+	countingPairs = []string{"we are", "we re", "they are", "they re", "there are"}
+	countingVerbs = strings.Fields("somos sommes")
 )

@@ -1,7 +1,7 @@
 package feature
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
 	"crest/internal/base/knownbug"
@@ -10,16 +10,11 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestTheTickForHereTellsARoomFromAnotherPlace(t *testing.T) {
+func TestTheTickForHereYieldsToAnUnlistedSchool(t *testing.T) {
 	reader, site := ExtractorOf(rules.Default().Vocabulary()), geo.FromDegrees(29.9, -90.1)
-	for bug, c := range map[string]struct {
-		box   string
-		isPin bool
-	}{"unknown-room-unpins-here": {"Cafeteria", true}, "here-beats-an-unlisted-school": {"Thibault School", false}} {
-		var wrong error
-		if read := reader.Extract(&report.Report{Text: "A child is unconscious", Place: c.box, Here: true}, &site); (read.Source == Pin) != c.isPin {
-			wrong = fmt.Errorf("%q is placed by %v", c.box, read.Source)
-		}
-		knownbug.Always(t, bug, wrong)
+	var wrong error
+	if read := reader.Extract(&report.Report{Text: "A child is unconscious", Place: "Thibault School", Here: true}, &site); read.Source == Pin {
+		wrong = errors.New("it is drawn at the station")
 	}
+	knownbug.Always(t, "here-beats-an-unlisted-school", wrong)
 }

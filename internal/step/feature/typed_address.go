@@ -2,6 +2,7 @@ package feature
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 )
@@ -12,6 +13,13 @@ import (
 
 // stationSorts are the sorts of building that a cloudlet stands in, so their names may be its own.
 var stationSorts = slices.Concat(siteWords, []string{"school", "church", "hall", "library", "stadium", "arena"})
+
+// rooms are the parts of such a building that the lexicon lacks. A phone gives the box's first word a capital, and they are no names for that.
+var rooms = strings.Fields(`atrium auditorium balcony bleachers canteen cafeteria chapel classroom cloakroom closet concourse corridor cot courtyard
+	dormitory dorm entrance foyer gymnasium infirmary kitchenette laundry lavatory lobby lounge lunchroom mezzanine nave nursery pantry reception
+	refectory restroom restrooms sanctuary showers stage stairway stairwell storeroom toilet toilets vestibule ward washroom
+	aula auditorio banos capilla catre comedor dormitorio duchas enfermeria gimnasio lavanderia recepcion vestibulo vestidor
+	cantine couloir dortoir gymnase infirmerie refectoire toilettes`)
 
 // typesAddress reports whether the report has a house or a corner, or a number beside a name, as in "Delmas 33" and "số 12 Hùng Vương".
 func (r *reading) typesAddress(f *Features) bool {
@@ -40,7 +48,7 @@ func (r *reading) numbersAName(i int) bool {
 }
 
 func (t *token) mayName() bool {
-	return !isDigit(t.raw[0]) && (t.own.class == unknown && t.own.formOf == nil && !t.own.isUnit || t.listed)
+	return !isDigit(t.raw[0]) && (t.own.class == unknown && t.own.formOf == nil && !t.own.isUnit && !slices.Contains(rooms, t.own.text) || t.listed)
 }
 
 // typesAnotherPlace reports whether the report has an address, or its place box a street or a name that need not be the station's.

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"strings"
 	"testing"
 
 	"crest/internal/model/geo"
@@ -28,6 +29,15 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 	}
 	for _, box := range []string{"", "here", "gym", "room 4", "second floor", "the cafeteria", "cot 12", "back door", "parking lot", "Ibis Elementary School", "baño", "3rd floor bathroom"} {
 		check(report.Report{Text: "A man is not breathing", Place: box}, true, false)
+	}
+	for _, room := range rooms {
+		check(report.Report{Text: "A child is unconscious", Place: strings.ToUpper(room[:1]) + room[1:]}, true, false)
+	}
+	for _, box := range []string{"Cafeteria", "Classroom 204", "Cot 14", "Main Lobby", "Enfermería"} {
+		check(report.Report{Text: "A child is unconscious", Place: box}, true, false)
+	}
+	for _, box := range []string{"Pellam", "Chapel Street", "Thibault Cafeteria"} {
+		check(report.Report{Text: "A child is unconscious", Place: box}, false, false)
 	}
 	for _, text := range []string{"Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
 		check(report.Report{Text: text}, true, false)
