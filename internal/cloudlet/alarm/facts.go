@@ -114,7 +114,7 @@ func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 // an address, which package scene compares with the call's, or unless its sender speaks of themselves too.
 func (r reader) fireMayReachSender(c *call.Call, got *reading) bool {
 	stands := c.Says == call.FollowUp && got.Stance == feature.Happening && !c.DeniesDanger
-	return stands && r.Extractor.HasFireOrGas(feature.KindSet(c.Hazards)) && (c.Place == "" || c.House != "" || c.MentionsSender)
+	return stands && r.Extractor.HasFireOrGas(feature.KindSet(c.Hazards)) && (c.Place == "" || c.House != "" || speaksOfSender(got))
 }
 
 // isOffSubject reports whether a message that is no call is plainly not about its sender's danger.
