@@ -70,3 +70,11 @@ func TestPleasThatOnlyDescribeTheirDanger(t *testing.T) {
 		t.Error(wrong)
 	}
 }
+
+func TestOutAndBackEndFewStandingTroubles(t *testing.T) {
+	const mostEnded, leastHeard = 2, 50
+	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "particles.txt", "particles-later.txt"))
+	if talks.Ended.Had > mostEnded || talks.Heard.Had < leastHeard {
+		t.Errorf("they end %v standing troubles, and %v all-clears are heard", talks.Ended, talks.Heard)
+	}
+}
