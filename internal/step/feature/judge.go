@@ -50,9 +50,6 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if v.Danger && v.Scores[trained.Danger] < 0 && r.saysOnlyWhoAndWhere(inText) {
 		v.Danger = false
 	}
-	if v.Danger && !v.Unread && r.saysOnlyAKnownName(inText) {
-		v.Danger, v.Trouble, v.Casualty = false, false, false
-	}
 	if r.MissesCries {
 		v.Danger = v.Danger && r.explained && v.Scores[trained.Danger] > sureDanger
 	}
@@ -91,14 +88,6 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	f.Unread = v.Unread && f.Stance == Happening
 	f.PleaChance = r.pleaChance(&v)
 	return told
-}
-
-// saysOnlyAKnownName reports whether a text has only the lexicon's words for names, with capitals. The model
-// can only guess at those by their letters. Any unknown word may be a cry in another language.
-func (r *reading) saysOnlyAKnownName(inText int) bool {
-	isOther := func(t token) bool { return t.shape != title || t.own.cue != 0 || t.class != modifier }
-	hasMore := len(r.mentions)+len(r.tags)+len(r.text.Pictures) > 0
-	return inText > 0 && !hasMore && !slices.ContainsFunc(r.tokens[:inText], isOther)
 }
 
 // sureDanger is a score that leaves no doubt.

@@ -20,12 +20,3 @@ func TestOutAndBackAreNoAllClearOfWhatTheyMakeWorse(t *testing.T) {
 		}
 	}
 }
-
-func TestAFirstNameAloneIsNoCall(t *testing.T) {
-	reader := ExtractorOf(rules.Default().Vocabulary())
-	for text, isCall := range map[string]bool{"Ana": false, "Juan": false, "Ana is trapped": true, "Help Ana": true, "Socorro": true} {
-		if read := reader.Extract(&report.Report{Text: text}, nil); read.Danger != isCall {
-			t.Errorf("%q is a call: %t", text, read.Danger)
-		}
-	}
-}
