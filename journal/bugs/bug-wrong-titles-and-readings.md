@@ -13,5 +13,5 @@
 
 **Not fixed.** These are the model's own errors, and need training.
 
-- "The storm wrecked our trailer" and "The cyclone has flooded all of Dupre Street" do not vote. "The storm knocked out our power" and "fire!! everyone is running out" are read as all-clears.
+- "The storm wrecked our trailer" and "The cyclone has flooded all of Dupre Street" do not vote. Two false all-clears [were fixed later](bug-out-and-back-end-troubles.md).
 - "Fire at Ibis Elementary School" is a call, where other names are not. The likely cause is the screen, which reads the typed text with its names. Hiding names from it would change every score that its thresholds were set on, and the error is on the safe side.

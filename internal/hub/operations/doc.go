@@ -12,7 +12,8 @@
 //   - A report that is carried by hand keeps its time, so a drill's export or bundle adds nothing to a storm: its reports count
 //     as saved before. Nor do the decisions that a site's staff made on a drill's calls. Of a purged operation, an export adds only
 //     what the hubs may lack: it marks as `seen` each call that a commander is known to have acted on.
-//   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt.
+//   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt. Only a file's
+//     unchanged row with a time is a repeat, from one real operation to another.
 //   - A cloudlet restarts as it follows, and refuses connections for a moment. One that runs an earlier release follows once it
 //     is upgraded, and its real calls arrive meanwhile.
 //
