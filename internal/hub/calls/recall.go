@@ -17,8 +17,14 @@ type Denial struct {
 
 // Denials returns those that no entry has among its Recalls. The channel is closed once there may be others.
 func (r *Register) Denials() (all []Denial, changed <-chan struct{}, _ error) {
-	_, changed = r.shown().position()
-	err := r.view(func(x index) error { all = x.denials(); return nil })
+	_, changed = r.position()
+	err := r.view(func(x index) error {
+		if r.recent.Load() != nil {
+			return ErrBehind
+		}
+		all = x.denials()
+		return nil
+	})
 	return all, changed, err
 }
 
