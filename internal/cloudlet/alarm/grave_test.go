@@ -231,7 +231,7 @@ func (l slowLog) Scan(after, through uint64, fn func(store.Saved) error) error {
 }
 
 func TestAGraveCallDoesNotWaitForTheLogBeforeItToBeRead(t *testing.T) {
-	for _, c := range []struct{ watched, restarted bool }{{false, false}, {true, false}, {true, true}} {
+	for _, c := range []struct{ watched, restarted, linksFirst bool }{{}, {watched: true}, {true, true, false}, {true, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t)
 			b.alarm.reports = slowLog{b.Log}
@@ -247,9 +247,15 @@ func TestAGraveCallDoesNotWaitForTheLogBeforeItToBeRead(t *testing.T) {
 			if c.restarted {
 				b.restart()
 				b.alarm.reports = slowLog{b.Log}
+			}
+			if c.restarted && !c.linksFirst {
 				go b.alarm.Watch(t.Context())
 			}
 			link := b.stream(1 << 20)
+			if c.linksFirst {
+				synctest.Wait()
+				go b.alarm.Watch(t.Context())
+			}
 			if time.Sleep(3 * time.Second); link.arrival("mother").IsZero() {
 				t.Errorf("%+v: her call waits", c)
 			}

@@ -52,6 +52,10 @@ func (p *spotted) all() (stretch, []uint64) {
 // lookOut runs until ctx ends. What it cannot read is left to the scan.
 func (a *Alarm) lookOut(ctx context.Context, s *session) {
 	known, seqs := a.spotted.all()
+	if known == (stretch{}) { // After a restart, the link may be up before Watch has begun.
+		a.loadBacklog()
+		known, seqs = a.spotted.all()
+	}
 	if !sleep.For(ctx, lookoutDelay) {
 		return
 	}
