@@ -97,12 +97,12 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			readings[i].Vocabulary = trail.VersionOf(p.Vocabulary)
 		}
 	}
-	isCurrent := s.Digest == r.scheme.Digest && r.schemeOf.catalog == r.catalog
-	if isCurrent {
-		r.evidence.match(r.catalog, r.scheme)
+	isOwn := s.Digest == r.scheme.Digest
+	if isOwn {
+		r.matchEvidence()
 	}
 	events := r.evidence.events
-	if !isCurrent {
+	if !isOwn || !r.evidence.isMatchedTo(r.schemeOf.catalog) {
 		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Held).Event })
 	}
 	for i, event := range events {
@@ -146,12 +146,11 @@ func (r *run) followTrail(told []ranking.Change, began *catalog.Catalog) {
 	}
 	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return noted[id] })
 	r.thinTrail()
-	now, doubted := r.trailNow()
-	for i, id := range now {
+	for i, now := range r.trailNow() {
 		report := &r.trail[i]
 		// A doubted report keeps every event that it was announced for, or Learn might find it to have moved back.
-		if report.Shown = ranked[id] || report.Features == nil && report.Shown; ranked[id] && !doubted[i] {
-			if report.Event, report.Led = id, nil; r.Rules.Settings.Window == rules.WindowAll {
+		if report.Shown = ranked[now.event] || report.Features == nil && report.Shown; ranked[now.event] && !now.isDoubted {
+			if report.Event, report.Led = now.event, nil; r.Rules.Settings.Window == rules.WindowAll {
 				report.From = r.Epoch
 			}
 		}
@@ -159,14 +158,20 @@ func (r *run) followTrail(told []ranking.Change, began *catalog.Catalog) {
 	r.unnoted = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(r.unnoted), maps.Keys(ranked)))))
 }
 
-// trailNow returns the event that each report of the trail belongs to, or zero. The trail knows only the epoch of each, so one is
+// trailPlace is the event that a report of the trail belongs to, or zero. The trail knows only the epoch of each, so one is
 // taken to be later than a closing unless it is surely earlier. It is doubted if it may be earlier, and would then belong elsewhere.
-func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
+type trailPlace struct {
+	event     catalog.ID
+	isDoubted bool
+}
+
+// trailNow returns the place of each report of the trail.
+func (r *run) trailNow() []trailPlace {
 	closings, settings := r.Rules.ClosedAt(r.Epoch), r.Rules.Settings
-	now, doubted = make([]catalog.ID, len(r.trail)), make([]bool, len(r.trail))
-	parallel.Each(len(r.trail), func(i int) {
-		report := &r.trail[i]
-		if report.Features == nil {
+	now, known := make([]trailPlace, len(r.trail)), r.foreknown().trail
+	parallel.For(len(r.trail), func(i int) {
+		report, isKnown := &r.trail[i], false
+		if now[i], isKnown = known[report.Features]; isKnown || report.Features == nil {
 			return
 		}
 		var savedSince time.Time
@@ -178,10 +183,10 @@ func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
 			return r.scheme.Place(report.Features, report.Site, r.held(&learn.Evidence{Features: *report.Features, Site: report.Site, Before: before})).Event
 		}
 		if event := place(surely); event >= 0 {
-			now[i], doubted[i] = r.scheme.Events[event].ID, maybe != surely && place(maybe) != event
+			now[i] = trailPlace{r.scheme.Events[event].ID, maybe != surely && place(maybe) != event}
 		}
 	})
-	return now, doubted
+	return now
 }
 
 func (r *run) thinTrail() {
@@ -200,9 +205,8 @@ func (r *run) packCounted() Counted {
 	return Counted{Trail: r.trail.Pack(r.words), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
 }
 
-// nextCounted returns it after a Rank.
-func (r *run) nextCounted() Counted {
-	next := r.packCounted()
+// withCuts completes it after a Rank.
+func (r *run) withCuts(next Counted) Counted {
 	if r.live() && len(r.Producers) > 0 {
 		next.Cuts = make(map[string]uint64, len(r.Producers))
 		maps.Copy(next.Cuts, r.State.Counted.Cuts)

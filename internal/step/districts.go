@@ -62,6 +62,16 @@ func (r *run) quota() Quota {
 	return Quota{r.homes, len(r.districts.All()), r.Rules.DistrictK}
 }
 
+// homeOfEvent is Describer.Home, which it spares for an event of the last quota.
+func (r *run) homeOfEvent(id catalog.ID, describer catalog.Describer) int {
+	if r.homesIn == r.catalog {
+		if at, found := slices.BinarySearchFunc(r.scheme.Events, id, func(e catalog.ViewEvent, id catalog.ID) int { return cmp.Compare(e.ID, id) }); found {
+			return r.homes[at]
+		}
+	}
+	return describer.Home(id)
+}
+
 // countDistricts follows the count of the whole region, and is given its highest events, closed ones included.
 // A closed event that comes back in one ranking is back in all.
 func (r *run) countDistricts(highest []Scored, closed map[int][]catalog.Order) error {
@@ -92,26 +102,27 @@ func (r *run) countDistricts(highest []Scored, closed map[int][]catalog.Order) e
 	return nil
 }
 
-// publishDistricts returns each district's part of a result, given a row for each shown event.
-func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, snapshot *Snapshot) (all []ranking.District) {
+// districtRows returns each district's part of a result, but for its announcements and what is unresolved, given a row for each shown event.
+func (r *run) districtRows(rows []ranking.Event, snapshot *Snapshot) []ranking.District {
 	if r.districts == nil {
 		return nil
 	}
-	rowOf := map[int]ranking.Event{}
+	rowOf := make([]*ranking.Event, len(r.scheme.Events))
 	for i, e := range r.shown {
-		rowOf[e.Index] = rows[i]
+		rowOf[e.Index] = &rows[i]
 	}
 	now, before, both := snapshot.parts(r.k, r.Rules.DistrictK), r.Before.parts(r.k, r.Rules.DistrictK), overlapOf(snapshot, r.Before)
-	for d, unresolved := range r.unresolvedByDistrict() {
-		own := ranking.District{ID: r.districts.All()[d].ID, Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: unresolved}
+	all, moves := make([]ranking.District, len(r.leaders)), r.moved.listed()
+	parallel.Each(len(all), func(d int) {
+		own := ranking.District{ID: r.districts.All()[d].ID, Events: make([]ranking.Event, len(r.leaders[d])), Changes: []ranking.Change{}}
 		for i, e := range r.leaders[d] {
-			own.Events = append(own.Events, rowOf[e.Index])
+			own.Events[i] = *rowOf[e.Index]
 			own.Events[i].Rank = i + 1
 		}
 		setTrends(own.Events, r.trends(now(own.ID), before(own.ID), both, r.Rules.DistrictK))
-		own.Moved, own.LastKnown = r.moved.into(own.Events), r.lastKnown(snapshot.Silenced, own.ID)
-		all = append(all, own)
-	}
+		own.Moved, own.LastKnown = movesInto(own.Events, moves), r.lastKnown(snapshot.Silenced, own.ID)
+		all[d] = own
+	})
 	for _, id := range r.Absent {
 		if site := r.Rules.Site(id); site != nil {
 			if d, ok := r.districts.At(*site); ok {
@@ -119,12 +130,20 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 			}
 		}
 	}
-	for i, touched := range parallel.Map(rows, func(e ranking.Event) []int { return r.touchedBy(e.Description) }) {
-		for _, d := range touched {
+	for i, portrait := range r.portraitsOf(r.shown) {
+		for _, d := range portrait.touches {
 			if e := &rows[i]; all[d].ID != e.District {
 				all[d].Reaching = append(all[d].Reaching, ranking.Reaching{ID: e.ID, Title: e.Title, Score: e.Score, District: e.District})
 			}
 		}
+	}
+	return all
+}
+
+// tellDistricts gives each the announcements that concern it.
+func (r *run) tellDistricts(all []ranking.District, changes []ranking.Change) {
+	if len(all) == 0 {
+		return
 	}
 	describer := r.catalog.Describer(r.Rules)
 	for _, change := range changes {
@@ -135,7 +154,6 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 			}
 		}
 	}
-	return all
 }
 
 // touchedBy returns the districts in which an event has ground.
@@ -192,16 +210,19 @@ func (s *Snapshot) parts(k, districtK int) func(district string) *Snapshot {
 	if s == nil {
 		return func(string) *Snapshot { return nil }
 	}
-	events := map[string][]Shares{}
+	events, silenced := map[string][]Shares{}, map[string][]Silenced{}
 	for _, e := range s.Events {
 		events[e.District] = append(events[e.District], e)
+	}
+	for _, e := range s.Silenced {
+		silenced[e.District] = append(silenced[e.District], e)
 	}
 	return func(district string) *Snapshot {
 		if district == "" {
 			return s.of("", k)
 		}
 		own := *s
-		own.Events = events[district]
+		own.Events, own.Silenced = events[district], silenced[district]
 		return own.of(district, districtK)
 	}
 }

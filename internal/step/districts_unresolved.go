@@ -7,7 +7,6 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
-	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
@@ -73,6 +72,9 @@ func (r *run) gaps() []gap {
 
 // unresolvedByDistrict lists the groups of unmatched reports that might rank in each district.
 func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
+	if r.districts == nil {
+		return nil
+	}
 	lists := make([][]ranking.Unresolved, len(r.leaders))
 	if !r.evidence.taken {
 		for d := range lists {
@@ -84,50 +86,35 @@ func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
 	if !r.latestAdded {
 		strays = slices.SortedStableFunc(slices.Values(slices.Concat(strays, r.gained.items)), byReporter)
 	}
-	gaps := r.gaps()
-	own := r.byHome(strays, gaps)
-	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d], gaps[d]) })
+	gaps, gone := r.gaps(), r.faded()
+	own := r.byHome(r.straysOf(strays), gaps)
+	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d], gaps[d], gone) })
 	return lists
 }
 
 // byHome gives each district the strays that an event of its own could have, and keeps their order.
-// One default pin gathers strays from the whole region, so they lose it.
-func (r *run) byHome(strays []*learn.Evidence, gaps []gap) [][]*learn.Evidence {
-	strays, homes := slices.Clone(strays), make(map[*learn.Evidence]int, len(strays))
-	for i, home := range parallel.Map(strays, r.homeOf) {
-		if r.scheme.OnPlaceholder(&strays[i].Features) {
-			strays[i] = new(*strays[i])
-			strays[i].Features = strays[i].Unpinned()
-		}
-		homes[strays[i]] = home
+func (r *run) byHome(all []*stray, gaps []gap) [][]*stray {
+	strays := make([]*stray, len(all))
+	for i, item := range all {
+		strays[i] = item.inDistricts
 	}
-	own, guestOf := make([][]*learn.Evidence, len(gaps)), r.acrossBorders(strays, homes, gaps)
-	for _, stray := range strays {
-		for _, d := range append(guestOf[stray], homes[stray]) {
-			if d != catalog.NoHome {
-				own[d] = append(own[d], stray)
-			}
+	own, guestOf := make([][]*stray, len(gaps)), r.acrossBorders(strays, gaps)
+	for _, item := range strays {
+		for _, d := range guestOf[item] {
+			own[d] = append(own[d], item)
+		}
+		if item.home != catalog.NoHome {
+			own[item.home] = append(own[item.home], item)
 		}
 	}
 	return own
 }
 
-func (r *run) homeOf(stray *learn.Evidence) int {
-	home := catalog.NoHome
-	if at, known := r.scheme.Whereabouts(&stray.Features, stray.Site); known {
-		home = catalog.HomeAt(r.Rules, at)
-	}
-	if home == catalog.NoHome && stray.Site != nil {
-		return catalog.HomeAt(r.Rules, *stray.Site)
-	}
-	return home
-}
-
-func (r *run) unresolvedIn(d int, strays []*learn.Evidence, g gap) (list []ranking.Unresolved) {
+func (r *run) unresolvedIn(d int, strays []*stray, g gap, gone faded) (list []ranking.Unresolved) {
 	bar := g.bar(r.thresholdIn(d))
-	s := sieve{rules: r.Rules, threshold: bar, least: max(r.thresholdIn(d), bar, lightestGuard(r.Rules)), few: loadOf(strays...).Reports <= smallLoad}
-	if s.winsTie = r.tieBreak(nil); g == 0 { // An estimate makes no tie.
-		s.winsTie = r.tieBreak(r.leaders[d])
+	s := sieve{rules: r.Rules, threshold: bar, least: max(r.thresholdIn(d), bar, lightestGuard(r.Rules)), few: loadOf(evidenceOf(strays)...).Reports <= smallLoad}
+	if s.winsTie = r.tieBreak(nil, gone); g == 0 { // An estimate makes no tie.
+		s.winsTie = r.tieBreak(r.leaders[d], gone)
 	}
 	leftovers, doubted := s.sift(s.groupsOf(strays))
 	for _, leftover := range leftovers {

@@ -196,23 +196,63 @@ type evidence struct {
 	unmatched []*learn.Evidence
 }
 
-// match brings the evidence up to a catalog and its scheme. If only the items have changed, it matches the new ones.
-func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
-	if c != e.matchedTo {
-		e.matched = nil
-	} else if !e.added {
+// matchEvidence brings the evidence up to the scheme, unless the catalog has changed since that was built.
+func (r *run) matchEvidence() {
+	if r.schemeOf.catalog != r.catalog {
 		return
 	}
-	e.events = parallel.Map(e.items, func(item learn.Evidence) int {
+	var places map[sampled]int
+	if r.hasTime && r.topUnder == nil {
+		places = r.foreknown().places
+	}
+	r.evidence.match(r.catalog, r.scheme, places)
+}
+
+// isMatchedTo reports whether events is up to date with a catalog.
+func (e *evidence) isMatchedTo(c *catalog.Catalog) bool { return c == e.matchedTo && !e.added }
+
+// sampled tells apart the votes that a scheme may place otherwise.
+type sampled struct {
+	vote   *tally.Vote
+	before uint64
+}
+
+func (e *evidence) voteOf(item *learn.Evidence) sampled {
+	drawn := e.drawn[item.Producer]
+	at := sort.Search(len(drawn), func(i int) bool { return drawn[i].Seq >= item.Seq })
+	return sampled{drawn[at].Vote, item.Before}
+}
+
+// match brings the evidence up to a catalog and its scheme. If only the items have changed, it matches the new ones.
+// It adds to places, unless that is nil, and matches none that are there.
+func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme, places map[sampled]int) {
+	if e.isMatchedTo(c) {
+		return
+	}
+	if c != e.matchedTo {
+		e.matched = nil
+	}
+	events, isNew := make([]int, len(e.items)), make([]bool, len(e.items))
+	parallel.For(len(e.items), func(i int) {
+		item := &e.items[i]
 		at := sort.Search(len(e.matched), func(i int) bool {
 			old := &e.matched[i]
 			return old.Producer > item.Producer || old.Producer == item.Producer && old.Seq >= item.Seq
 		})
 		if at < len(e.matched) && e.matched[at].Producer == item.Producer && e.matched[at].Seq == item.Seq {
-			return e.events[at]
+			events[i] = e.events[at]
+		} else if event, known := places[e.voteOf(item)]; known {
+			events[i] = event
+		} else {
+			events[i], isNew[i] = s.Place(&item.Features, item.Site, item.Held).Event, true
 		}
-		return s.Place(&item.Features, item.Site, item.Held).Event
 	})
+	for i, event := range events {
+		if places != nil && isNew[i] {
+			places[e.voteOf(&e.items[i])] = event
+		}
+	}
+	e.events = events
 	e.matchedTo, e.matched, e.added = c, e.items, false
 	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil
 	var ended map[uint64]bool

@@ -102,8 +102,12 @@ func (r *run) weigh() (heavy []guard.Sum, err error) {
 	return r.source.Guards(r.scheme, r.least(), mostHeavy)
 }
 
-// countScheme is count, and notes the scheme.
+// countScheme is count, unless the last was of the same scheme, and notes that.
 func (r *run) countScheme(f Forecast) error {
+	if r.topUnder == r.scheme {
+		return nil
+	}
+	r.topUnder = r.scheme
 	if !slices.Contains(r.counts, r.scheme.Digest) {
 		r.counts = append(r.counts, r.scheme.Digest)
 	}

@@ -131,6 +131,7 @@ func (r *run) prepare() (surged bool, err error) {
 	}
 	f := r.forecast()
 	r.early = r.evidence.unmatched
+	r.workAhead()
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
 	latest, err := r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f)
 	if err != nil {

@@ -2,7 +2,6 @@ package step
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"math/bits"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
+	"crest/internal/step/parallel"
 )
 
 // maxLastKnown is the most events that a ranking remembers of missing cloudlets. The lightest go first.
@@ -38,27 +38,39 @@ func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
 	}
-	before, describer := r.rehomed(r.Before).parts(r.k, r.Rules.DistrictK), r.Before.Catalog.Describer(r.Rules)
-	var all []Silenced
-	partOf := now.parts(r.k, r.Rules.DistrictK)
-	for district, k := range r.rankings() {
-		own, ranked := partOf(district), now
-		if district == "" {
-			ranked = own
-		}
-		all = append(all, r.silencedIn(district, describer, before(district), ranked, own.threshold(k))...)
+	gone := absence{describer: r.Before.Catalog.Describer(r.Rules), isAbsent: map[string]bool{}, hasLeft: map[string]bool{}}
+	for _, id := range r.Absent {
+		gone.isAbsent[id] = true
+		_, gone.hasLeft[id] = slices.BinarySearch(r.Before.Producers, id)
 	}
-	return all
+	before, partOf, rankings := r.rehomed(r.Before).parts(r.k, r.Rules.DistrictK), now.parts(r.k, r.Rules.DistrictK), r.rankings()
+	all := make([][]Silenced, len(rankings))
+	r.overlay() // They all read it.
+	parallel.Each(len(all), func(i int) {
+		district := rankings[i]
+		own, ranked, k := partOf(district), now, r.Rules.DistrictK
+		if district == "" {
+			ranked, k = own, r.k
+		}
+		all[i] = r.silencedIn(district, gone, before(district), ranked, own.threshold(k))
+	})
+	return slices.Concat(all...)
 }
 
-// rankings yields the district and the length of each of a step's rankings. The whole region's has no district.
-func (r *run) rankings() iter.Seq2[string, int] {
-	return func(yield func(string, int) bool) {
-		more := yield("", r.k)
-		for _, d := range r.districts.All() {
-			more = more && yield(d.ID, r.Rules.DistrictK)
-		}
+// absence is what all of a step's rankings need to know of its missing cloudlets.
+type absence struct {
+	// describer is that of the ranking before, which counted those that have left.
+	describer         catalog.Describer
+	isAbsent, hasLeft map[string]bool
+}
+
+// rankings returns the district of each of a step's rankings. The whole region's has none.
+func (r *run) rankings() []string {
+	all := []string{""}
+	for _, d := range r.districts.All() {
+		all = append(all, d.ID)
 	}
+	return all
 }
 
 // rehomed returns a snapshot as if the borders in force had always held.
@@ -67,7 +79,7 @@ func (r *run) rehomed(s *Snapshot) *Snapshot {
 	homeOf := func(id catalog.ID, former string) string {
 		if r.districts == nil {
 			return ""
-		} else if home := describer.Home(r.overlay().Shown(id)); home != catalog.NoHome {
+		} else if home := r.homeOfEvent(r.overlay().Shown(id), describer); home != catalog.NoHome {
 			return r.districts.All()[home].ID
 		}
 		return former
@@ -97,12 +109,14 @@ func (r *run) rehomed(s *Snapshot) *Snapshot {
 // shelved returns the step's Snapshot.Shelved.
 func (r *run) shelved() (all []Silenced) {
 	isClosed := func(e Shares) bool { return r.isClosedSince(e.ID, e.ClosedBy) }
-	if r.Before == nil || len(r.Before.Shelved)+len(r.Before.Silenced) == 0 && !slices.ContainsFunc(r.Before.Events, isClosed) {
+	wasClosed := func(e Silenced) bool { return r.isClosedSince(e.ID, e.ClosedBy) }
+	if b := r.Before; b == nil || !slices.ContainsFunc(b.Shelved, wasClosed) && !slices.ContainsFunc(b.Silenced, wasClosed) && !slices.ContainsFunc(b.Events, isClosed) {
 		return nil
 	}
 	whole, describer := r.rehomed(r.Before), r.Before.Catalog.Describer(r.Rules)
-	for district, k := range r.rankings() {
-		before := whole.of(district, k)
+	partOf := whole.parts(r.k, r.Rules.DistrictK)
+	for _, district := range r.rankings() {
+		before := partOf(district)
 		for i, e := range before.Events {
 			if isClosed(e) {
 				all = append(all, r.remember(describer, before, i))
@@ -114,7 +128,7 @@ func (r *run) shelved() (all []Silenced) {
 		isSame := func(other Silenced) bool {
 			return other.ID == e.ID && other.Epoch == e.Epoch && other.District == e.District
 		}
-		if r.isClosedSince(e.ID, e.ClosedBy) && r.sharesReportsWith(e.Epoch) && !slices.ContainsFunc(all, isSame) {
+		if wasClosed(e) && r.sharesReportsWith(e.Epoch) && !slices.ContainsFunc(all, isSame) {
 			all = append(all, e)
 		}
 	}
@@ -127,10 +141,10 @@ func (r *run) isClosedSince(id catalog.ID, closedBy uint64) bool {
 	return closed && closing.Seq > closedBy
 }
 
-func (r *run) silencedIn(district string, describer catalog.Describer, before, now *Snapshot, bar uint64) (kept []Silenced) {
-	for _, e := range slices.Concat(before.Silenced, r.justSilenced(describer, before, bar)) {
+func (r *run) silencedIn(district string, gone absence, before, now *Snapshot, bar uint64) (kept []Silenced) {
+	for _, e := range slices.Concat(before.Silenced, r.justSilenced(gone, before, bar)) {
 		e.District, e.Bar, e.Silent = district, min(e.Bar, bar), maps.Clone(e.Silent)
-		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !slices.Contains(r.Absent, id) })
+		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !gone.isAbsent[id] })
 		heir := r.overlay().Shown(e.ID)
 		if e.Ranked = now.ranks(heir); len(e.Silent) > 0 && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
 			kept = append(kept, e)
@@ -141,21 +155,17 @@ func (r *run) silencedIn(district string, describer catalog.Describer, before, n
 }
 
 // justSilenced returns the events of the ranking before, ranked or shelved, that have lost a holder, with the shares of those holders.
-func (r *run) justSilenced(describer catalog.Describer, before *Snapshot, bar uint64) (left []Silenced) {
-	hasLeft := map[string]bool{}
-	for _, id := range r.Absent {
-		_, hasLeft[id] = slices.BinarySearch(before.Producers, id)
-	}
+func (r *run) justSilenced(gone absence, before *Snapshot, bar uint64) (left []Silenced) {
 	isBack := func(e Silenced) bool { return before.ranks(e.ID) }
 	events := slices.DeleteFunc(slices.Clone(before.Shelved), isBack)
 	for i, e := range before.Events {
-		if slices.ContainsFunc(e.Holders, func(holder int) bool { return hasLeft[before.Producers[holder]] }) {
-			events = append(events, r.remember(describer, before, i))
+		if slices.ContainsFunc(e.Holders, func(holder int) bool { return gone.hasLeft[before.Producers[holder]] }) {
+			events = append(events, r.remember(gone.describer, before, i))
 		}
 	}
 	for _, e := range events {
 		e.Bar, e.Silent = bar, maps.Clone(e.Silent)
-		if maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !hasLeft[id] }); len(e.Silent) > 0 {
+		if maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !gone.hasLeft[id] }); len(e.Silent) > 0 {
 			left = append(left, e)
 		}
 	}
@@ -195,10 +205,11 @@ func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) 
 // The snapshot keeps those, for an undo.
 func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.LastKnown) {
 	listed, describer := map[catalog.ID]bool{}, sync.OnceValue(func() catalog.Describer { return r.catalog.Describer(r.Rules) })
-	for _, e := range silenced {
-		if e.District != district || e.Ranked {
+	for i := range silenced {
+		if silenced[i].District != district || silenced[i].Ranked {
 			continue
 		}
+		e := silenced[i]
 		if heir := r.overlay().Shown(e.ID); !listed[heir] && !r.isClosedSince(e.ID, e.ClosedBy) {
 			listed[heir] = true
 			if now, known := describer().Describe(e.ID); known && heir == e.ID {

@@ -8,7 +8,6 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
-	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 )
@@ -58,43 +57,32 @@ type sieve struct {
 	// divided, unless it is nil, holds the only guards that have not been weighed exactly.
 	divided guard.Divided
 	// winsTie reports whether a group would go before the last ranked event at the same score.
-	winsTie func([]*learn.Evidence) bool
+	winsTie func([]*stray) bool
 }
 
 // groupsOf returns those of some strays that may pass the sieve.
-func (s sieve) groupsOf(strays []*learn.Evidence) *grouping {
+func (s sieve) groupsOf(strays []*stray) *grouping {
 	return group(s.rules, strays, max(s.threshold, 1)-1)
 }
 
 // tieBreak returns sieve.winsTie for a ranking. A tie goes to the older event, and a group may be one that has faded.
-func (r *run) tieBreak(ranked []Scored) func([]*learn.Evidence) bool {
-	return func(items []*learn.Evidence) bool {
+func (r *run) tieBreak(ranked []Scored, gone faded) func([]*stray) bool {
+	return func(items []*stray) bool {
 		if len(ranked) == 0 {
 			return false
 		}
 		last := r.scheme.Events[ranked[len(ranked)-1].Index].ID
-		return slices.ContainsFunc(r.catalog.Faded, func(e catalog.Event) bool {
-			return e.ID < last && slices.ContainsFunc(items, func(item *learn.Evidence) bool { return r.mayRevive(item, &e) })
-		})
+		return slices.ContainsFunc(items, func(item *stray) bool { return gone.hasOlder(item, last) })
 	}
-}
-
-// mayRevive reports whether a report is at a faded event's scene, or uses one of its names.
-func (r *run) mayRevive(item *learn.Evidence, e *catalog.Event) bool {
-	isThere := func(d catalog.Disc) bool { return onMap(item) && d.Holds(item.Place, r.Rules.Settings.SceneM) }
-	isUsed := func(n catalog.Name) bool {
-		return slices.ContainsFunc(item.Phrases, func(p *feature.Phrase) bool { return slices.Contains(p.Names, n.Key) })
-	}
-	return slices.ContainsFunc(e.Shape, isThere) || slices.ContainsFunc(e.Names, isUsed)
 }
 
 // leftovers is sift for the whole region's ranking.
-func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted uint64) {
-	s := sieve{rules: r.Rules, threshold: r.threshold(), least: r.least(), sampled: !r.seenAll(), few: r.top.Unmatched.Reports <= smallLoad, winsTie: r.tieBreak(r.top.Events)}
+func (r *run) leftovers(items []*learn.Evidence) (heavy []*leftover, doubted uint64) {
+	s := sieve{rules: r.Rules, threshold: r.threshold(), least: r.least(), sampled: !r.seenAll(), few: r.top.Unmatched.Reports <= smallLoad, winsTie: r.tieBreak(r.top.Events, r.faded())}
 	if s.sampled {
 		s.divided = r.divided
 	}
-	return s.sift(s.groupsOf(strays))
+	return s.sift(s.groupsOf(r.straysOf(items)))
 }
 
 // sift returns the groups that would be ranked if they were events, heaviest first. A group shares a name or
@@ -116,9 +104,9 @@ func (s sieve) sift(all *grouping) (heavy []*leftover, doubted uint64) {
 	slices.SortStableFunc(groups, func(a, b *leftover) int {
 		return cmp.Or(cmp.Compare(a.precedence(), b.precedence()), cmp.Compare(b.score, a.score))
 	})
-	listed := map[*learn.Evidence]bool{}
+	listed := map[*stray]bool{}
 	isNews := func(g *leftover) bool {
-		news := slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] })
+		news := slices.DeleteFunc(slices.Clone(g.items), func(item *stray) bool { return listed[item] })
 		return s.wouldRank(g, news, all.scoreOf(news))
 	}
 	for _, g := range groups {
@@ -240,16 +228,16 @@ func (all *grouping) localShare(g *leftover) uint64 {
 }
 
 func (g *leftover) reporters() int {
-	return len(slices.CompactFunc(slices.Clone(g.items), func(a, b *learn.Evidence) bool { return a.Reporter == b.Reporter }))
+	return len(slices.CompactFunc(slices.Clone(g.items), func(a, b *stray) bool { return a.Reporter == b.Reporter }))
 }
 
 // wouldRank reports whether some items of a group, with their score, outweigh the last ranked event. A sample must
 // hold a crowd of them, and reports of no known kind, which are mostly chatter, must be many.
-func (s sieve) wouldRank(g *leftover, items []*learn.Evidence, score uint64) bool {
+func (s sieve) wouldRank(g *leftover, items []*stray, score uint64) bool {
 	switch {
 	case s.sampled && len(items) < crowd:
 		return false
-	case s.sampled, g.kind == 0 && !slices.ContainsFunc(items, func(item *learn.Evidence) bool { return item.Danger }):
+	case s.sampled, g.kind == 0 && !slices.ContainsFunc(items, func(item *stray) bool { return item.Danger }):
 		return score > s.least
 	}
 	return score > s.threshold || score == s.threshold && s.winsTie(items)
@@ -267,7 +255,7 @@ func (g *leftover) precedence() int {
 }
 
 func (g *leftover) unresolved(r *rules.Rules) ranking.Unresolved {
-	u := describe(guard.Sum{Key: g.guard(), Score: g.score}, g.items)
+	u := describe(guard.Sum{Key: g.guard(), Score: g.score}, evidenceOf(g.items))
 	if g.phrase != nil {
 		u.Name = g.phrase.Text
 	} else if g.isWide() { // No one household's address stands for a wide window.

@@ -5,17 +5,15 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
-	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
-	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
 )
 
 // leftover is the unmatched reports of one kind that share a name or a window. A reporter's are together, the heaviest first.
 type leftover struct {
 	kind  feature.Kind
-	items []*learn.Evidence
+	items []*stray
 	score uint64
 	// phrase is the first with the name, or nil for a window.
 	phrase *feature.Phrase
@@ -64,17 +62,13 @@ type pin struct {
 	at     geo.Point
 	kind   feature.Kind
 	weight uint64
-	item   *learn.Evidence
+	item   *stray
 }
 
-func onMap(item *learn.Evidence) bool {
-	return item.Source == feature.Pin || item.Source == feature.Gazetteer
-}
-
-func group(r *rules.Rules, strays []*learn.Evidence, bar uint64) *grouping {
+func group(r *rules.Rules, strays []*stray, bar uint64) *grouping {
 	all, pins := &grouping{scale: r.MaxWeight(), bar: bar}, make([]pin, 0, len(strays))
 	for _, item := range strays {
-		if onMap(item) && !item.Corrected {
+		if item.onMap() && !item.Corrected {
 			weight := item.Weight * all.scale
 			pins = append(pins, pin{item.Place, item.Kind, weight, item})
 			all.ofKind[item.Kind] += weight
@@ -82,47 +76,34 @@ func group(r *rules.Rules, strays []*learn.Evidence, bar uint64) *grouping {
 		}
 	}
 	var bySize [guard.Sizes + 1][]*leftover
-	parallel.Each(len(bySize), func(i int) { bySize[i] = all.inWindows(pins, sceneSize-i) })
-	all.groups, all.regions = append(all.underNames(r, strays), slices.Concat(bySize[:]...)...), bySize[sceneSize-regionSize]
+	parallel.Each(1+len(bySize), func(i int) {
+		if i == 0 {
+			all.groups = all.underNames(strays)
+		} else {
+			bySize[i-1] = all.inWindows(pins, sceneSize-(i-1))
+		}
+	})
+	all.groups, all.regions = append(all.groups, slices.Concat(bySize[:]...)...), bySize[sceneSize-regionSize]
 	return all
 }
 
-func (all *grouping) underNames(r *rules.Rules, strays []*learn.Evidence) (groups []*leftover) {
-	type name struct {
-		guard guard.Key
-		kind  uint32
-	}
-	type use struct {
-		name
-		phrase *feature.Phrase
-	}
-	facilities := catalog.NewFacilities(r)
-	uses := parallel.Map(strays, func(item *learn.Evidence) (uses []use) {
-		for _, p := range item.Phrases {
-			// A pin says more than a town's name, a road's or a nickname, which many troubles share.
-			building := p.Address || facilities.IsLandmark(p) && !facilities.Broad(p.Names[0])
-			if names := building || item.Source != feature.Pin && facilities.NameClass(p) > catalog.Plain; names && !item.Corrected {
-				uses = append(uses, use{name{guard.OfName(p.Names[0]), uint32(item.Kind)}, p})
-			}
-		}
-		return uses
-	})
-	weights, index := make(map[name]uint64, len(strays)), map[name]*leftover{}
-	for i, item := range strays {
-		for _, u := range uses[i] {
-			weights[u.name] += item.Weight * all.scale
+func (all *grouping) underNames(strays []*stray) (groups []*leftover) {
+	weights, index := make(map[strayName]uint64, len(strays)), map[strayName]*leftover{}
+	for _, item := range strays {
+		for _, u := range item.names {
+			weights[u.strayName] += item.Weight * all.scale
 		}
 	}
-	for i, item := range strays {
-		for _, u := range uses[i] {
-			if weights[u.name] <= all.bar {
+	for _, item := range strays {
+		for _, u := range item.names {
+			if weights[u.strayName] <= all.bar {
 				continue
 			}
-			if index[u.name] == nil {
-				index[u.name] = &leftover{kind: item.Kind, phrase: u.phrase}
-				groups = append(groups, index[u.name])
+			if index[u.strayName] == nil {
+				index[u.strayName] = &leftover{kind: item.Kind, phrase: u.phrase}
+				groups = append(groups, index[u.strayName])
 			}
-			index[u.name].items = append(index[u.name].items, item)
+			index[u.strayName].items = append(index[u.strayName].items, item)
 		}
 	}
 	return all.scored(groups)
@@ -175,7 +156,7 @@ func (all *grouping) inWindows(pins []pin, size int) (groups []*leftover) {
 					continue
 				}
 				if k.group == nil {
-					k.group = &leftover{kind: p.kind, items: make([]*learn.Evidence, 0, k.pins), layout: l, weight: k.weight, ofAnyKind: w.weight}
+					k.group = &leftover{kind: p.kind, items: make([]*stray, 0, k.pins), layout: l, weight: k.weight, ofAnyKind: w.weight}
 					groups = append(groups, k.group)
 				}
 				k.group.items = append(k.group.items, p.item)
@@ -193,7 +174,7 @@ func (all *grouping) scored(groups []*leftover) []*leftover {
 }
 
 // scoreOf returns the most that items could score as an event. A reporter's must be together, the heaviest first.
-func (all *grouping) scoreOf(items []*learn.Evidence) (score uint64) {
+func (all *grouping) scoreOf(items []*stray) (score uint64) {
 	for i, item := range items {
 		if i == 0 || item.Reporter != items[i-1].Reporter {
 			score += item.Weight * all.scale

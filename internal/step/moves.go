@@ -48,21 +48,34 @@ func (r *run) countMoves() (err error) {
 
 // reportsOf returns how many reports the ranking counts for an event.
 func (r *run) reportsOf(id catalog.ID) uint64 {
-	if i := slices.IndexFunc(r.shown, func(e Scored) bool { return r.scheme.Events[e.Index].ID == id }); i >= 0 {
-		return r.shown[i].Members.Total()
+	for i := range r.shown {
+		if e := &r.shown[i]; r.scheme.Events[e.Index].ID == id {
+			return e.Members.Total()
+		}
 	}
 	return 0
 }
 
-// into returns the moves into a ranking's events, the largest first.
-func (m Moved) into(events []ranking.Event) []ranking.Move {
-	moves := []ranking.Move{}
+// listed returns all the moves, the largest first.
+func (m Moved) listed() (moves []ranking.Move) {
 	for _, move := range m.Moves.Sorted() {
-		if to := move.To.String(); slices.ContainsFunc(events, func(e ranking.Event) bool { return e.ID == to }) {
-			moves = append(moves, ranking.Move{From: move.From.String(), To: to, Reports: m.Moves[move]})
-		}
+		moves = append(moves, ranking.Move{From: move.From.String(), To: move.To.String(), Reports: m.Moves[move]})
 	}
 	slices.SortStableFunc(moves, func(a, b ranking.Move) int { return cmp.Compare(b.Reports, a.Reports) })
+	return moves
+}
+
+// movesInto returns those of some moves that are into a ranking's events.
+func movesInto(events []ranking.Event, all []ranking.Move) []ranking.Move {
+	moves, isRanked := []ranking.Move{}, map[string]bool{}
+	for i := range events {
+		isRanked[events[i].ID] = true
+	}
+	for _, move := range all {
+		if isRanked[move.To] {
+			moves = append(moves, move)
+		}
+	}
 	return moves
 }
 
@@ -90,10 +103,13 @@ func (r *run) offBoard(told []ranking.Change) map[catalog.ID]trail.Trail {
 			of[move.From] = nil
 		}
 	}
-	for _, report := range r.trail.Told(told) {
-		if own, loses := of[report.Event]; loses {
-			of[report.Event] = append(own, report)
+	for i := range r.trail {
+		if own, loses := of[r.trail[i].Event]; loses {
+			of[r.trail[i].Event] = append(own, r.trail[i])
 		}
+	}
+	for id, own := range of {
+		of[id] = own.Told(told)
 	}
 	return of
 }
@@ -172,6 +188,9 @@ func (r *run) announceMove(m tally.Move, whole bool) []ranking.Change {
 	}
 	if whole && from == m.From && r.Regular() {
 		if merged := r.catalog.MergeFaded(from, m.To); merged != nil {
+			if r.homesIn == r.catalog { // No live event has changed.
+				r.homesIn = merged
+			}
 			r.catalog = merged
 			return []ranking.Change{{Type: ranking.Merge, From: []string{to, from.String()}, To: []string{to}}}
 		}

@@ -18,6 +18,7 @@ type Outset struct {
 	trail    trail.Trail
 	scheme   *tally.Scheme
 	schemeOf schemeParts
+	known    foreknown
 }
 
 type outsetOf struct {

@@ -36,13 +36,10 @@ func (r *run) counted() *Result {
 		Events: []ranking.Event{}, Changes: []ranking.Change{},
 		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events, Shown: r.shown,
 	}
-	describer := r.catalog.Describer(r.Rules)
-	descriptions := parallel.Map(r.shown, func(scored Scored) ranking.Description {
-		description, _ := describer.Describe(r.scheme.Events[scored.Index].ID)
-		return description
-	})
+	portraits := r.portraitsOf(r.shown)
+	result.Events = slices.Grow(result.Events, len(r.shown))
 	for i, scored := range r.shown {
-		id, description := r.scheme.Events[scored.Index].ID, descriptions[i]
+		id, description := r.scheme.Events[scored.Index].ID, portraits[i].Description
 		result.Events = append(result.Events, ranking.Event{
 			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: len(scored.Holders),
 			Trend: ranking.Unknown, Description: description, Photos: []ranking.Photo{},
@@ -61,12 +58,21 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 		changes = r.State.Pending
 	}
 	changes = slices.Concat(changes, r.announceMoves(changes))
-	r.followTrail(changes, began)
-	snapshot := r.snapshot(changes)
-	result := r.counted()
-	setTrends(result.Events, r.trends(snapshot.of("", r.k), r.Before.of("", r.k), overlapOf(snapshot, r.Before), r.k))
-	snapshot.Silenced, snapshot.Shelved = r.silenced(snapshot), r.shelved()
-	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
+	var (
+		result     *Result
+		counted    Counted
+		unresolved [][]ranking.Unresolved
+	)
+	r.settleCaches()
+	parallel.Do(
+		func() { unresolved = r.unresolvedByDistrict() },
+		func() { result = r.rows(changes) },
+		func() {
+			r.followTrail(changes, began)
+			counted = r.packCounted()
+		},
+	)
+	snapshot := result.Snapshot
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
@@ -80,7 +86,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	if r.Regular() {
 		next.Pending, next.Scopes = nil, nil
 	}
-	next.Counted, next.Closings, next.Leads = r.nextCounted(), r.countedClosings(), r.leadsAfter(changes)
+	next.Counted, next.Closings, next.Leads = r.withCuts(counted), r.countedClosings(), r.leadsAfter(changes)
 	result.Changes = slices.Concat(changes, r.announceReturns(next.Closings), r.announceLate(ranked))
 	for i := range result.Changes {
 		next.LastChange++
@@ -89,9 +95,32 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	if r.live() {
 		next.Reshaped = r.reshaped(result.Changes, r.shownBefore())
 	}
-	result.Districts, result.Events = r.publishDistricts(result.Events, result.Changes, snapshot), slices.Clip(result.Events[:len(r.top.Events)])
+	for d := range result.Districts {
+		result.Districts[d].Unresolved = unresolved[d]
+	}
+	r.tellDistricts(result.Districts, result.Changes)
 	result.State, snapshot.Closings = &next, next.Closings
 	return result, nil
+}
+
+// settleCaches makes what the parts of a result would otherwise make when they first need it. They then only read that, side by side.
+func (r *run) settleCaches() {
+	r.matchEvidence()
+	r.overlay()
+	r.foreknown()
+	if r.districts != nil {
+		r.quota()
+	}
+}
+
+// rows returns a result with its snapshot, and with the rows of all its rankings.
+func (r *run) rows(changes []ranking.Change) *Result {
+	snapshot, result := r.snapshot(changes), r.counted()
+	setTrends(result.Events, r.trends(snapshot.of("", r.k), r.Before.of("", r.k), overlapOf(snapshot, r.Before), r.k))
+	snapshot.Silenced, snapshot.Shelved = r.silenced(snapshot), r.shelved()
+	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
+	result.Districts, result.Events = r.districtRows(result.Events, snapshot), slices.Clip(result.Events[:len(r.top.Events)])
+	return result
 }
 
 // announceLate names the events that the step brings into a past ranking. For an
@@ -141,7 +170,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
 		Events: r.Events, LastKnown: r.LastKnown, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
-		Moved: r.Moved.into(r.Events), MovedWithout: r.Moved.Without, InTransit: in.Rules.Moving.Count(),
+		Moved: movesInto(r.Events, r.Moved.listed()), MovedWithout: r.Moved.Without, InTransit: in.Rules.Moving.Count(),
 	}
 	published.Complete = published.LacksNothing()
 	for _, p := range record.Producers {

@@ -136,8 +136,13 @@ type run struct {
 	learnt, teaches bool
 	ahead
 	scoping
+	strays knownStrays
+	// hasTime is true of a Rank that is likely to wait for its count, and may be run again.
+	hasTime bool
 
-	top Top
+	// top is of the scheme topUnder.
+	top      Top
+	topUnder *tally.Scheme
 	// leaders are each district's events. shown are those and top's, by rank.
 	leaders [][]Scored
 	shown   []Scored
@@ -216,6 +221,7 @@ func Learn(in Input, source Source) (*State, error) {
 // fades them. Its errors are as Learn's.
 func Rank(in Input, source Source) (*Result, error) {
 	r, divided := newRun(in, source), in.State.Divided
+	r.hasTime = in.Outset != nil && in.Prepares
 	if !in.current() && in.From != nil {
 		r.catalog, divided = in.rewind()
 	}
@@ -360,7 +366,7 @@ func (r *run) rebuildScheme() (err error) {
 		}
 		r.schemeOf = now
 	}
-	r.evidence.match(r.catalog, r.scheme)
+	r.matchEvidence()
 	return nil
 }
 

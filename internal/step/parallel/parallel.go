@@ -16,12 +16,17 @@ const batch = 256
 // Map returns f of each value. No call of f may write what another reads.
 func Map[T, R any](values []T, f func(T) R) []R {
 	results := make([]R, len(values))
-	Each((len(values)+batch-1)/batch, func(n int) {
-		for i := n * batch; i < min((n+1)*batch, len(values)); i++ {
-			results[i] = f(values[i])
+	For(len(values), func(i int) { results[i] = f(values[i]) })
+	return results
+}
+
+// For is Each for calls that are worth handing on only in batches.
+func For(n int, f func(int)) {
+	Each((n+batch-1)/batch, func(nth int) {
+		for i := nth * batch; i < min((nth+1)*batch, n); i++ {
+			f(i)
 		}
 	})
-	return results
 }
 
 // Each calls f(0) to f(n-1), each of which is worth handing to another core.
