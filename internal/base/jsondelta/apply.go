@@ -13,9 +13,13 @@ import (
 var ErrMismatch = errors.New("the differences do not fit the text that they are from")
 
 // Apply returns the text that a delta was made for.
-func Apply(base, delta []byte) ([]byte, error) {
+func Apply(base, delta []byte) ([]byte, error) { return NewBase(base).Apply(delta) }
+
+// Apply is the function of that name.
+func (b Base) Apply(delta []byte) ([]byte, error) {
 	const hashBytes = 8
-	p, rest := &patcher{base: base, text: make([]byte, 0, len(base)+len(base)/16+len(delta))}, stream(delta)
+	base := b.text
+	p, rest := &patcher{base: b, text: make([]byte, 0, len(base)+len(base)/16+len(delta))}, stream(delta)
 	hash := p.take(&rest, hashBytes)
 	lengths := make([]int, min(p.length(&rest), len(rest)))
 	for i := range lengths {
@@ -36,8 +40,9 @@ func Apply(base, delta []byte) ([]byte, error) {
 type stream []byte
 
 type patcher struct {
-	base, text []byte
-	unused     []stream
+	base   Base
+	text   []byte
+	unused []stream
 	// items is a stack, with the base's of each container that is open.
 	items  []item
 	failed bool
@@ -99,9 +104,9 @@ func (p *patcher) value(own *column[stream], op int, was []byte) {
 	}
 }
 
-func (p *patcher) container(c *column[stream], was []byte, bracket, closing byte) {
+func (p *patcher) container(c *column[stream], was []byte, bracket, end byte) {
 	open := len(p.items)
-	p.items, p.text = appendItems(p.items, was, bracket), append(p.text, bracket)
+	p.items, p.text = p.base.appendItems(p.items, was, bracket), append(p.text, bracket)
 	old, next, ops := p.items[open:], 0, p.stream(&c.ops)
 	// previous is the last value that was made.
 	var previous []byte
@@ -140,11 +145,11 @@ func (p *patcher) container(c *column[stream], was []byte, bracket, closing byte
 		case op == opNew:
 			add(item{value: previous}, p.length(ops))
 		case op == opBorrow:
-			from := p.base[min(p.length(p.stream(&c.operands)), len(p.base)):]
-			add(item{value: from[:valueEnd(from)]}, p.length(ops))
+			from := p.base.text[min(p.length(p.stream(&c.operands)), len(p.base.text)):]
+			add(item{value: from[:p.base.valueEnd(from)]}, p.length(ops))
 		default:
 			addNext(op)
 		}
 	}
-	p.items, p.text = p.items[:open], append(p.text, closing)
+	p.items, p.text = p.items[:open], append(p.text, end)
 }

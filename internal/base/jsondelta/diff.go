@@ -9,12 +9,12 @@ import (
 	"crest/internal/base/wire"
 )
 
-// Diff returns the delta that makes text from base, which may be empty. It comes in pieces, which Apply takes joined.
+// Diff returns the delta that makes text from the base. It comes in pieces, which Apply takes joined.
 // A compressor does best to begin a new block at each large one.
-func Diff(base, text []byte) (pieces [][]byte) {
-	d := &differ{base: base}
+func (b Base) Diff(text []byte) (pieces [][]byte) {
+	d := &differ{base: b, now: outlineOf(text)}
 	root := new(column[wire.Writer])
-	d.value(root, root.child(nil), 0, base, text)
+	d.value(root, root.child(nil), 0, b.text, text)
 	head := wire.Writer(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(text)))
 	head.Len(len(d.streams))
 	pieces = make([][]byte, 1, 1+len(d.streams))
@@ -27,7 +27,8 @@ func Diff(base, text []byte) (pieces [][]byte) {
 }
 
 type differ struct {
-	base    []byte
+	base    Base
+	now     outline
 	streams []*wire.Writer
 	// items is a stack, with those of each container that is open.
 	items []item
@@ -72,9 +73,9 @@ func (d *differ) value(container, own *column[wire.Writer], copied int, was, now
 
 func (d *differ) container(c *column[wire.Writer], was, now []byte, bracket byte) {
 	open := len(d.items)
-	d.items = appendItems(d.items, was, bracket)
+	d.items = d.base.appendItems(d.items, was, bracket)
 	middle := len(d.items)
-	d.items = appendItems(d.items, now, bracket)
+	d.items = d.now.appendItems(d.items, now, bracket)
 	old, fresh := d.items[open:middle], d.items[middle:]
 	m, next, copied := newMatcher(old, fresh, bracket), 0, 0
 	for i, it := range fresh {
@@ -111,7 +112,7 @@ func (d *differ) introduce(c *column[wire.Writer], copied int, items []item, bra
 	if offset, found := d.elsewhere(it.value); found {
 		d.op(c, copied, opBorrow)
 		d.stream(&c.operands).Len(offset)
-		return d.base[offset:][:valueEnd(d.base[offset:])]
+		return d.base.text[offset:][:d.base.valueEnd(d.base.text[offset:])]
 	}
 	if d.op(c, copied, opNew); len(items) > 1 {
 		return items[len(items)-2].value
@@ -128,11 +129,9 @@ func (d *differ) elsewhere(value []byte) (offset int, found bool) {
 	}
 	if d.records == nil {
 		d.records = map[string]int{}
-		for at := 0; at < len(d.base); at++ {
-			if d.base[at] == '"' {
-				at = stringEnd(d.base, at) - 1
-			} else if key := recordKey(d.base[at:]); key != nil {
-				d.records[string(key)] = at
+		for _, s := range d.base.spans {
+			if key := recordKey(d.base.text[s.start:]); key != nil {
+				d.records[string(key)] = int(s.start)
 			}
 		}
 	}

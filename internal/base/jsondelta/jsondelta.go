@@ -59,73 +59,11 @@ func (c *column[S]) child(name []byte) *column[S] {
 	return found
 }
 
-// item is a member of an object, whose name lacks its quotes, or an element of an array.
-type item struct{ name, value []byte }
+// Base is a text that deltas are from. It is safe for concurrent use.
+type Base struct{ outline }
 
-func startsWith(value []byte, b byte) bool { return len(value) > 0 && value[0] == b }
-
-// appendItems adds those of a value, if it begins with the given bracket.
-func appendItems(items []item, value []byte, bracket byte) []item {
-	if !startsWith(value, bracket) {
-		return items
-	}
-	for rest := value[1:]; len(rest) > 1; {
-		var next item
-		next, rest = cutItem(rest, bracket)
-		items = append(items, next)
-	}
-	return items
-}
-
-// cutItem returns the first item, and what follows the comma or bracket after it.
-func cutItem(text []byte, bracket byte) (first item, rest []byte) {
-	if bracket == '{' {
-		end := stringEnd(text, 0)
-		first.name, text = text[min(1, end):max(end-1, min(1, end))], text[min(end+1, len(text)):]
-	}
-	end := valueEnd(text)
-	first.value = text[:end]
-	return first, text[min(end+1, len(text)):]
-}
-
-var isStructural = [256]bool{'"': true, '{': true, '}': true, '[': true, ']': true, ',': true}
-
-// valueEnd returns the length of the value at the start of a text.
-func valueEnd(text []byte) int {
-	for at, depth := 0, 0; at < len(text); at++ {
-		if !isStructural[text[at]] {
-			continue
-		}
-		switch text[at] {
-		case '"':
-			at = stringEnd(text, at) - 1
-		case '{', '[':
-			depth++
-		case ',':
-			if depth == 0 {
-				return at
-			}
-		default:
-			if depth--; depth < 0 {
-				return at
-			}
-		}
-	}
-	return len(text)
-}
-
-// stringEnd returns the offset after the string that begins at an offset.
-func stringEnd(text []byte, at int) int {
-	for at++; at < len(text); at++ {
-		switch text[at] {
-		case '"':
-			return at + 1
-		case '\\':
-			at++
-		}
-	}
-	return len(text)
-}
+// NewBase reads a text, which may be empty, once for any number of deltas.
+func NewBase(text []byte) Base { return Base{outlineOf(text)} }
 
 // wholeNumber reads one that strconv.AppendInt would write the same. Longer ones are hashes, which differences do not shorten.
 func wholeNumber(value []byte) (n int64, ok bool) {

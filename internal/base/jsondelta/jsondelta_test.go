@@ -20,7 +20,7 @@ func encode(v any) []byte {
 	return text
 }
 
-func joinedDiff(base, text []byte) []byte { return bytes.Join(Diff(base, text), nil) }
+func joinedDiff(base, text []byte) []byte { return bytes.Join(NewBase(base).Diff(text), nil) }
 
 func noise(seed uint64, n int) []byte {
 	data := make([]byte, n)
@@ -122,6 +122,21 @@ func TestADamagedDeltaOrAnotherBaseGivesNoOtherText(t *testing.T) {
 			}
 			if got, err := Apply(both[0], both[1]); err == nil && !bytes.Equal(got, text) {
 				t.Fatalf("it gives %s for %s", got, text)
+			}
+		}
+	})
+}
+
+func TestAnOutlineFindsTheEndsThatReadingDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := encode(changed(t, changed(t, nil, 0), 0))
+		text[rapid.IntRange(0, len(text)-1).Draw(t, "at")] = rapid.SampledFrom([]byte(`a"\{]`)).Draw(t, "byte")
+		o, other := outlineOf(text), bytes.Clone(text)
+		for _, s := range o.spans {
+			end := rapid.IntRange(int(s.start), len(text)).Draw(t, "end")
+			want := outline{}.valueEnd(text[s.start:end])
+			if got, ofOther := o.valueEnd(text[s.start:end]), o.valueEnd(other[s.start:end]); got != want || ofOther != want {
+				t.Fatalf("the value at %d of %s has %d bytes, not %d or %d", s.start, text[:end], want, got, ofOther)
 			}
 		}
 	})

@@ -63,7 +63,7 @@ func identityOf(value []byte) []byte {
 	if key := recordKey(value); key != nil {
 		return key
 	}
-	first, _ := cutItem(value[1:], '{')
+	first, _ := outline{}.cutItem(value[1:], '{')
 	return first.value
 }
 
@@ -80,7 +80,7 @@ func recordKey(text []byte) []byte {
 	if !bytes.HasPrefix(text, []byte(id)) {
 		return nil
 	}
-	end := len(id) + valueEnd(text[len(id):])
+	end := len(id) + outline{}.valueEnd(text[len(id):])
 	if end+1 < len(text) && text[end] == ',' {
 		end = stringEnd(text, end+1)
 	}

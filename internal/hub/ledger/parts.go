@@ -89,9 +89,10 @@ var deltaCompressors = sync.Pool{New: func() any {
 // packDelta checks its result, since a hub that could not read it would have to stop.
 func packDelta(from head, text []byte, mark byte) ([]byte, error) {
 	const ownTableFrom = 1000
-	pieces := jsondelta.Diff(from.text, text)
+	base := jsondelta.NewBase(from.text)
+	pieces := base.Diff(text)
 	delta := bytes.Join(pieces, nil)
-	if _, err := jsondelta.Apply(from.text, delta); err != nil {
+	if _, err := base.Apply(delta); err != nil {
 		return nil, err
 	}
 	var packed bytes.Buffer
