@@ -54,10 +54,11 @@ func (l *Ledger) fetchSnapshot(index uint64) (*step.Snapshot, error) {
 	if published := l.view().published; index-1 >= uint64(len(published)) || !published[index-1].Shared.has(snapshotPart) {
 		return fetchIfKept[step.Snapshot](l.disk, snapshotsBucket, index)
 	}
-	s, err := fetchPart[step.Snapshot](l, snapshotPart, index)
+	stored, err := fetchPart[seatedSnapshot](l, snapshotPart, index)
 	if err != nil {
 		return nil, err
 	}
+	s := stored.unseated()
 	if s.Catalog, err = fetchPart[catalog.Catalog](l, catalogPart, index); err != nil {
 		return nil, err
 	}

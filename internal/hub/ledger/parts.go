@@ -34,7 +34,7 @@ const (
 	// stepPart is a stepRecord.
 	stepPart part = iota
 	rankingPart
-	// snapshotPart lacks its catalog, which is the catalogPart. A Learn has one too, so that the ranking need not carry its changes.
+	// snapshotPart is a seatedSnapshot, whose catalog is the catalogPart. A Learn has one too, so that the ranking need not carry its changes.
 	snapshotPart
 	catalogPart
 	// statePart has no history but the checkpoints.

@@ -181,8 +181,7 @@ func (c *stepContent) values() (values [parts]any) {
 		values[catalogPart] = c.state.Catalog.Shown()
 	}
 	if c.snapshot != nil {
-		bare := *c.snapshot
-		values[snapshotPart], values[catalogPart], bare.Catalog = &bare, c.snapshot.Catalog, nil
+		values[snapshotPart], values[catalogPart] = seated(c.snapshot, c.record.Missing), c.snapshot.Catalog
 	}
 	return values
 }
