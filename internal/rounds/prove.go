@@ -8,6 +8,7 @@ import (
 	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/guard"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -32,11 +33,12 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides
 		query.Unmatched, query.Districts = s, districts
 	}
 	samples := make([][]tally.Drawn, len(a.known))
-	for i, k := range a.known {
+	parallel.For(len(samples), func(i int) {
+		k := a.known[i]
 		sample := k.partials[s.Digest].Latest(draw(i))
 		window := tally.Window{Site: a.in.Rules.Site(a.peers[i].ID), Cuts: k.cuts, Votes: tally.After(sample.Votes, k.cuts.LearnCut)}
 		samples[i] = window.SampleFrom(query, sample.Floor)
-	}
+	})
 	return samples, nil
 }
 

@@ -56,20 +56,20 @@ func ByRank(a, b Scored) int {
 // quota returns that of the current scheme.
 func (r *run) quota() Quota {
 	if r.homesIn != r.catalog {
-		describer := r.catalog.Describer(r.Rules)
+		describer := r.describer()
 		r.homesIn, r.homes = r.catalog, parallel.Map(r.scheme.Events, func(e catalog.ViewEvent) int { return describer.Home(e.ID) })
 	}
 	return Quota{r.homes, len(r.districts.All()), r.Rules.DistrictK}
 }
 
 // homeOfEvent is Describer.Home, which it spares for an event of the last quota.
-func (r *run) homeOfEvent(id catalog.ID, describer catalog.Describer) int {
+func (r *run) homeOfEvent(id catalog.ID) int {
 	if r.homesIn == r.catalog {
 		if at, found := slices.BinarySearchFunc(r.scheme.Events, id, func(e catalog.ViewEvent, id catalog.ID) int { return cmp.Compare(e.ID, id) }); found {
 			return r.homes[at]
 		}
 	}
-	return describer.Home(id)
+	return r.describer().Home(id)
 }
 
 // countDistricts follows the count of the whole region, and is given its highest events, closed ones included.
@@ -145,9 +145,8 @@ func (r *run) tellDistricts(all []ranking.District, changes []ranking.Change) {
 	if len(all) == 0 {
 		return
 	}
-	describer := r.catalog.Describer(r.Rules)
 	for _, change := range changes {
-		concerned := r.concernedBy(change, describer)
+		concerned := r.concernedBy(change)
 		for d := range all {
 			if len(change.From)+len(change.To) == 0 || concerned[all[d].ID] {
 				all[d].Changes = append(all[d].Changes, change)
@@ -169,11 +168,11 @@ func (r *run) touchedBy(e ranking.Description) (districts []int) {
 }
 
 // concernedBy returns the IDs of the districts that are home to an event which an announcement names, or that showed one last.
-func (r *run) concernedBy(change ranking.Change, describer catalog.Describer) map[string]bool {
+func (r *run) concernedBy(change ranking.Change) map[string]bool {
 	concerned := map[string]bool{}
 	for _, name := range slices.Concat(change.From, change.To) {
 		id, _ := catalog.ParseID(name) // One that is no event's has no home.
-		if home := describer.Home(id); home != catalog.NoHome {
+		if home := r.homeOfEvent(id); home != catalog.NoHome {
 			concerned[r.districts.All()[home].ID] = true
 		}
 		concerned[r.Before.homeOf(id)], concerned[r.From.homeOf(id)] = true, true
@@ -238,8 +237,10 @@ func (s *Snapshot) threshold(k int) uint64 {
 // homeOf returns the ID of a shown event's district, or nothing. The snapshot may be nil.
 func (s *Snapshot) homeOf(id catalog.ID) string {
 	if s != nil {
-		if i := slices.IndexFunc(s.Events, func(e Shares) bool { return e.ID == id }); i >= 0 {
-			return s.Events[i].District
+		for i := range s.Events {
+			if s.Events[i].ID == id {
+				return s.Events[i].District
+			}
 		}
 	}
 	return ""

@@ -144,13 +144,16 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 
 // itemsOf returns the reports of trouble in each producer's sample.
 func (r *run) itemsOf(samples [][]tally.Drawn) []learn.Evidence {
-	size := 0
-	for _, sample := range samples {
-		size += len(sample)
-	}
-	items := make([]learn.Evidence, 0, size)
+	// Each producer's have room for its whole sample, and then close ranks.
+	starts := make([]int, len(samples)+1)
 	for producer, sample := range samples {
-		items = r.appendItems(items, producer, sample)
+		starts[producer+1] = starts[producer] + len(sample)
+	}
+	items, own := make([]learn.Evidence, starts[len(samples)]), make([][]learn.Evidence, len(samples))
+	parallel.For(len(samples), func(i int) { own[i] = r.appendItems(items[starts[i]:starts[i]], i, samples[i]) })
+	items = items[:0]
+	for _, some := range own {
+		items = append(items, some...)
 	}
 	return items
 }
@@ -194,6 +197,8 @@ type evidence struct {
 	// unmatched holds the items that count under guards: a reporter's
 	// together, the heaviest first.
 	unmatched []*learn.Evidence
+	// unmatchedLoad is what they stand for.
+	unmatchedLoad tally.Load
 }
 
 // matchEvidence brings the evidence up to the scheme, unless the catalog has changed since that was built.
@@ -268,6 +273,7 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme, places map[sampled
 			e.unmatched = append(e.unmatched, item)
 		}
 	}
+	e.unmatchedLoad = loadOf(e.unmatched...)
 	slices.SortFunc(e.unmatched, byReporter)
 }
 

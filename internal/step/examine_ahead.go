@@ -207,7 +207,7 @@ func (r *run) forecast() Forecast {
 	f := Forecast{Districts: r.districts != nil, weight: r.Rules.MaxWeight(), light: lightestGuard(r.Rules)}
 	p, _ := r.plan()
 	if r.evidence.taken {
-		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, loadOf(r.evidence.unmatched...)
+		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, r.evidence.unmatchedLoad
 	} else {
 		f.Mass, f.Unmatched = p.Mass, p.Unmatched
 		for _, event := range r.scheme.Events {

@@ -60,7 +60,7 @@ func (r *run) workAhead() {
 
 // portraitsOf returns that of each of some different events.
 func (r *run) portraitsOf(events []Scored) []*portrait {
-	known, describer := r.foreknown().portraits, r.catalog.Describer(r.Rules)
+	known, describer := r.foreknown().portraits, r.describer()
 	return parallel.Map(events, func(e Scored) *portrait {
 		if known[e.Index] == nil {
 			p := new(portrait)

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -75,11 +74,11 @@ func (r *run) rankings() []string {
 
 // rehomed returns a snapshot as if the borders in force had always held.
 func (r *run) rehomed(s *Snapshot) *Snapshot {
-	moved, describer := *s, r.catalog.Describer(r.Rules)
+	moved := *s
 	homeOf := func(id catalog.ID, former string) string {
 		if r.districts == nil {
 			return ""
-		} else if home := r.homeOfEvent(r.overlay().Shown(id), describer); home != catalog.NoHome {
+		} else if home := r.homeOfEvent(r.overlay().Shown(id)); home != catalog.NoHome {
 			return r.districts.All()[home].ID
 		}
 		return former
@@ -204,7 +203,7 @@ func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) 
 // lastKnown gives each unranked event once, at its heaviest and with its present title, and leaves out those that have been closed since.
 // The snapshot keeps those, for an undo.
 func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.LastKnown) {
-	listed, describer := map[catalog.ID]bool{}, sync.OnceValue(func() catalog.Describer { return r.catalog.Describer(r.Rules) })
+	listed := map[catalog.ID]bool{}
 	for i := range silenced {
 		if silenced[i].District != district || silenced[i].Ranked {
 			continue
@@ -212,7 +211,7 @@ func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.La
 		e := silenced[i]
 		if heir := r.overlay().Shown(e.ID); !listed[heir] && !r.isClosedSince(e.ID, e.ClosedBy) {
 			listed[heir] = true
-			if now, known := describer().Describe(e.ID); known && heir == e.ID {
+			if now, known := r.describer().Describe(e.ID); known && heir == e.ID {
 				e.Row.Title = cmp.Or(now.Title, e.Row.Title)
 			}
 			list = append(list, ranking.LastKnown{

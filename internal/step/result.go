@@ -107,6 +107,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 func (r *run) settleCaches() {
 	r.matchEvidence()
 	r.overlay()
+	r.describer()
 	r.foreknown()
 	if r.districts != nil {
 		r.quota()

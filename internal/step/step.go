@@ -110,10 +110,11 @@ type run struct {
 	learning bool
 
 	catalog *catalog.Catalog
-	// overlaid is the overlay of the catalog overlaidOn.
-	overlaid   catalog.Overlay
-	overlaidOn *catalog.Catalog
-	divided    guard.Divided
+	// overlaid is the overlay of the catalog overlaidOn, and described the describer of describedOn.
+	overlaid                catalog.Overlay
+	described               catalog.Describer
+	overlaidOn, describedOn *catalog.Catalog
+	divided                 guard.Divided
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
@@ -394,6 +395,14 @@ func (r *run) overlay() catalog.Overlay {
 		r.overlaid, r.overlaidOn = r.catalog.Overlay(), r.catalog
 	}
 	return r.overlaid
+}
+
+// describer returns that of the current catalog. Each new one hashes the lexicon.
+func (r *run) describer() catalog.Describer {
+	if r.describedOn != r.catalog {
+		r.described, r.describedOn = r.catalog.Describer(r.Rules), r.catalog
+	}
+	return r.described
 }
 
 // threshold returns the last ranked score, or 0 if the ranking is not full.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/step"
+	"crest/internal/step/parallel"
 )
 
 // interval holds an event's true total.
@@ -85,19 +86,24 @@ func (p *Partial) unknownOf(totals []interval) (events []int) {
 
 // scored returns the k highest of some exact totals, among so many events.
 func scored(partials []*Partial, totals []interval, k, events int) (top []step.Scored) {
+	const eventsPerCore, mostCores = 500, 4
 	slices.SortStableFunc(totals, func(a, b interval) int { return cmp.Compare(b.lower, a.lower) })
 	places := make([]int, events)
 	for _, total := range totals[:min(k, len(totals))] {
 		top = append(top, step.Scored{Index: total.index})
 		places[total.index] = len(top)
 	}
-	for producer, p := range partials {
-		for _, e := range p.events {
-			if place := places[e.Index]; place > 0 {
-				top[place-1].AddShare(producer, e.Sum, e.Members)
+	// Each core takes a part of the events.
+	parts := 1 + min(len(top)/eventsPerCore, mostCores-1)
+	parallel.Each(parts, func(part int) {
+		for producer, p := range partials {
+			for i := range p.events {
+				if e, place := &p.events[i], places[p.events[i].Index]; place > 0 && place%parts == part {
+					top[place-1].AddShare(producer, e.Sum, e.Members)
+				}
 			}
 		}
-	}
+	})
 	return top
 }
 
