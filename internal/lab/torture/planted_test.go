@@ -56,7 +56,7 @@ var plants = []plant{
 	},
 	{
 		name: "a district lacks its last event", file: "step/districts.go",
-		edits: [][2]string{{"all = append(all, own)", "own.Events = own.Events[:min(len(own.Events), r.Rules.DistrictK-1)]\nall = append(all, own)"}},
+		edits: [][2]string{{"all[d] = own", "own.Events = own.Events[:min(len(own.Events), r.Rules.DistrictK-1)]\nall[d] = own"}},
 		with:  []string{"districts"}, breaks: history.Exact,
 	},
 	{
