@@ -169,14 +169,14 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 			return nil
 		}
 	}
-	n.freshAt.Store(new(n.followedAt(term)))
 	recalls := n.recalls.Load()
 	n.ledTerm.Store(term)
+	n.freshAt.Store(new(n.heldAllAt(term)))
 	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
 		for sleep.Tick(ctx, beatGap) && leadsIn(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
-			n.freshAt.Store(new(n.followedAt(term)))
+			n.freshAt.Store(new(n.heldAllAt(term)))
 		}
 		n.leading.Store(false)
 		end()

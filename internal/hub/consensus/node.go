@@ -90,6 +90,7 @@ type Node struct {
 	wasCopied bool
 
 	distance distance
+	early    earlyCommits
 	// reloading keeps one change of Raft's settings from undoing another.
 	reloading sync.Mutex
 
@@ -129,6 +130,7 @@ func New(o Options) *Node {
 	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
+	o.Network.KeepInStep(n.awaitShown)
 	timeDisk.Serve(o.Network, n.timeOwnDisk)
 	invitation.Serve(o.Network, n.takeInvitation)
 	peerStateOf.Serve(o.Network, n.peerState)

@@ -73,6 +73,7 @@ func (p *pipeline) AppendEntries(request *raft.AppendEntriesRequest, reply *raft
 		return nil, err
 	}
 	p.told = says
+	p.gate.node.commitEarly(p.id, request)
 	return p.AppendPipeline.AppendEntries(request, reply)
 }
 

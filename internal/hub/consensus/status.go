@@ -45,7 +45,7 @@ func (c Clocks) arrived(ownWall time.Time, roundTrip time.Duration) Clocks {
 type peerState struct {
 	Clocks  Clocks         `json:"clocks"`
 	Witness witness.Record `json:"witness"`
-	// Committed is set by a hub that leads: it has shown no later entry to anyone.
+	// Committed is set by a hub that leads: no hub has shown a later entry to anyone.
 	Committed uint64 `json:"committed"`
 	// Backup means that a restore has left the hub a backup.
 	Backup bool `json:"backup,omitempty"`
@@ -77,8 +77,8 @@ func (n *Node) peerState(facts uint64) (peerState, error) {
 	s.Copied = n.wasCopied && n.freshAt.Load() == nil
 	s.Witness.Heard = s.Witness.Heard.Join(*n.machine.committed.Load())
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
-	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
-		s.Committed, s.Voteless = p.Applied, n.voteless()
+	if shown, _ := n.shown(); n.leading.Load() && n.Leads() {
+		s.Committed, s.Voteless = shown, n.voteless()
 	}
 	return s, nil
 }
@@ -195,7 +195,7 @@ func (n *Node) Status() Status {
 		s.FreshAt = *at
 	}
 	if s.Leader != "" && s.Leader == n.Network.Self {
-		s.FreshAt = slices.MaxFunc([]time.Time{s.FreshAt, n.followedAt(n.ledTerm.Load())}, time.Time.Compare)
+		s.FreshAt = slices.MaxFunc([]time.Time{s.FreshAt, n.heldAllAt(n.ledTerm.Load())}, time.Time.Compare)
 	}
 	g := n.gate.Load()
 	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()

@@ -58,7 +58,7 @@ func AtLeader[Request, Reply any](router *Router, method peers.Method[Request, R
 	if router.Network == nil {
 		return here
 	}
-	method.Serve(router.Network, func(r Request) (Reply, error) { return here(context.Background(), r) })
+	method.ServeInStep(router.Network, func(r Request) (Reply, error) { return here(context.Background(), r) })
 	return func(ctx context.Context, r Request) (Reply, error) {
 		leader := router.Leader()
 		if leader == "" || leader == router.Network.Self {

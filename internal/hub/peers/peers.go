@@ -46,6 +46,7 @@ type Network struct {
 	members  atomic.Pointer[members]
 	adopting sync.Mutex
 	stranger atomic.Pointer[string]
+	catchUp  atomic.Pointer[func()]
 
 	// mux has the methods for members, and forFormer those that a former hub may call too.
 	mux, forFormer *http.ServeMux
@@ -171,6 +172,19 @@ type Raw []byte
 // Serve has this hub answer the method.
 func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, error)) {
 	n.mux.Handle(string(m), m.handler(answer))
+}
+
+// KeepInStep gives the network a function that returns once this hub has all that another may have shown.
+func (n *Network) KeepInStep(catchUp func()) { n.catchUp.Store(&catchUp) }
+
+// ServeInStep is Serve for a method whose request may follow from what the caller has just shown.
+func (m Method[Request, Reply]) ServeInStep(n *Network, answer func(Request) (Reply, error)) {
+	m.Serve(n, func(request Request) (Reply, error) {
+		if catchUp := n.catchUp.Load(); catchUp != nil {
+			(*catchUp)()
+		}
+		return answer(request)
+	})
 }
 
 // ServeFormerToo is Serve for a method that a former hub may call as well.

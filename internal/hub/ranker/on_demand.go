@@ -66,7 +66,7 @@ func NewAsker(l *ledger.Ledger) *Asker {
 // Share answers the other hubs while this one leads, and asks them while it does not.
 func (a *Asker) Share(network *peers.Network, leader func() string) {
 	a.network, a.leader = network, leader
-	askLeader.Serve(network, func(q ranking.Query) (askReply, error) {
+	askLeader.ServeInStep(network, func(q ranking.Query) (askReply, error) {
 		if a.inbox.Load() == nil {
 			return askReply{}, edge.ErrNoLeader
 		}
