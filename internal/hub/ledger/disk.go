@@ -211,17 +211,21 @@ func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 		adding  sync.Mutex
 		records []record
 	)
-	// add takes a value or its JSON.
+	// add takes a value, its JSON, or a function that returns that packed.
 	add := func(v any, places ...textKey) {
 		if len(places) == 0 {
 			return
 		}
 		packing.Go(func() (err error) {
-			text, isText := v.([]byte)
-			if !isText {
-				text, err = json.Marshal(v)
+			var packed []byte
+			switch v := v.(type) {
+			case func() []byte:
+				packed = v()
+			case []byte:
+				packed = compressor.EncodeAll(v, nil)
+			default:
+				packed, err = pack(v)
 			}
-			packed := compressor.EncodeAll(text, nil)
 			adding.Lock()
 			defer adding.Unlock()
 			for _, at := range places {
@@ -250,7 +254,9 @@ func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 		add(e.marks, textKey{marksBucket, nowKey})
 	}
 	for p, text := range e.texts {
-		if text != nil {
+		if e.packed[p] != nil {
+			add(e.packed[p], e.placesOf(part(p), heads[p])...)
+		} else if text != nil {
 			add(text, e.placesOf(part(p), heads[p])...)
 		}
 	}

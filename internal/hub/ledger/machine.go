@@ -135,6 +135,7 @@ type effect struct {
 	checkpoint uint64
 	// texts are the parts of a step that every hub has read. Its history gets those if it is stored whole, and else the deltas.
 	texts, deltas [parts][]byte
+	packed        packing
 	whole         bool
 	// small is as in stepCommand.
 	small int

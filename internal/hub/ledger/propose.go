@@ -32,8 +32,9 @@ type stepContent struct {
 	snapshot *step.Snapshot
 	state    *step.State
 	// fact has what only the ranking tells, since other hubs may not read that. If they do, its Briefs are left empty.
-	fact  publishedFact
-	texts [parts][]byte
+	fact   publishedFact
+	texts  [parts][]byte
+	packed packing
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the

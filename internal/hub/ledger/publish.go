@@ -127,7 +127,7 @@ func (m *memory) decideStep(c *stepCommand) (effect, error) {
 			e.deltas[p] = slices.Concat(m.draft.deltas[p], c.Deltas[p])
 		}
 		if c.isRead(p) {
-			e.texts[p] = content.texts[p]
+			e.texts[p], e.packed[p] = content.texts[p], content.packed[p]
 		}
 	}
 	return e, nil
@@ -150,19 +150,22 @@ func (m *memory) read(c *stepCommand) (*stepContent, error) {
 			if err == nil && from != base.step {
 				return fmt.Errorf("%w: a new incarnation has begun", ErrStale)
 			}
-			if err == nil && c.content == nil {
-				err = content.decode(p, base.text, delta)
+			if err != nil || c.content != nil {
+				return unreadable(err)
 			}
-			return unreadable(err)
+			if content.texts[p], err = jsondelta.Apply(base.text, delta); err != nil {
+				return unreadable(err)
+			}
+			content.packed.begin(c, p, content.texts[p], m.heads[p])
+			return unreadable(content.decode(p))
 		})
 	}
 	return content, reading.Wait()
 }
 
-// decode makes a part's text, and reads it unless it is only stored.
-func (c *stepContent) decode(p part, base, delta []byte) (err error) {
-	c.texts[p], err = jsondelta.Apply(base, delta)
-	if into := [parts]any{stepPart: &c.record, rankingPart: &c.ranking, statePart: &c.state, factPart: &c.fact}[p]; err == nil && into != nil {
+// decode reads a part's text, unless it is only stored.
+func (c *stepContent) decode(p part) (err error) {
+	if into := [parts]any{stepPart: &c.record, rankingPart: &c.ranking, statePart: &c.state, factPart: &c.fact}[p]; into != nil {
 		err = fastjson.Unmarshal(c.texts[p], into)
 	}
 	if p == stepPart {

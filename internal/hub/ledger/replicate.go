@@ -62,6 +62,9 @@ func (l *Ledger) replicate(c command) (effect, error) {
 	if err != nil {
 		return effect{}, err
 	}
+	if c.Step != nil {
+		l.packAhead(c.Step)
+	}
 	proposed := &proposal{command: c}
 	l.tickets.Store(c.Ticket, proposed)
 	defer l.tickets.Delete(c.Ticket)
