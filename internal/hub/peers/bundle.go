@@ -124,15 +124,32 @@ func beginBundle(conns []net.Conn) (net.Conn, error) {
 
 func (b *bundle) Write(data []byte) (written int, _ error) {
 	for stripe := range slices.Chunk(data, mostNeeded(len(b.conns))*largestFrame) {
-		for _, f := range cut(b.stripes, stripe, len(b.conns)) {
-			if _, err := b.conns[b.frames%len(b.conns)].Write(f.encode()); err != nil {
+		needed, spare := cut(b.stripes, stripe, len(b.conns))
+		for _, frames := range [][]frame{needed, spare} {
+			if err := b.send(frames); err != nil {
 				return written, err
 			}
-			b.frames++
 		}
 		b.stripes, written = b.stripes+1, written+len(stripe)
 	}
 	return written, nil
+}
+
+// send writes some frames side by side. A TCP that paces each connection at its share of the line would let the last frame lag.
+func (b *bundle) send(frames []frame) error {
+	var packets [][][]byte
+	for _, f := range frames {
+		packets = append(packets, f.packets())
+	}
+	for n := 0; len(packets) > 0 && n < len(packets[0]); n++ {
+		for i := range frames {
+			if _, err := b.conns[(b.frames+i)%len(b.conns)].Write(packets[i][n]); err != nil {
+				return err
+			}
+		}
+	}
+	b.frames += len(frames)
+	return nil
 }
 
 func (b *bundle) Read(data []byte) (int, error) {

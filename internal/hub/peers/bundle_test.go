@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,10 +67,15 @@ func TestABundleCarriesAStreamBothWaysInWhateverOrderItsConnectionsCome(t *testi
 }
 
 // heldUp is a connection whose first frame is lost, and never sent again.
-type heldUp struct{ net.Conn }
+type heldUp struct {
+	net.Conn
+	isUsed bool
+}
 
-func (c heldUp) Write(data []byte) (int, error) {
-	if data[0] == bundleMark {
+func (c *heldUp) Write(data []byte) (int, error) {
+	beginsBundle := !c.isUsed && data[0] == bundleMark
+	c.isUsed = true
+	if beginsBundle {
 		return c.Conn.Write(data)
 	}
 	return len(data), nil
@@ -81,7 +87,7 @@ func TestABundleDoesNotWaitForAConnectionThatHasLostAPacket(t *testing.T) {
 		unlucky := rapid.IntRange(0, width-1).Draw(t, "unlucky")
 		near, far := joined(t, width, func(index int, conn net.Conn) net.Conn {
 			if index == unlucky {
-				return heldUp{conn}
+				return &heldUp{Conn: conn}
 			}
 			return conn
 		})
@@ -96,8 +102,8 @@ func TestAnyFramesThatAreAsManyAsAStripeNeedsRestoreItOnce(t *testing.T) {
 		var want, got []byte
 		for i, data := range drawWrites(t) {
 			data = data[:min(len(data), mostNeeded(bundleWidth)*largestFrame)]
-			frames := rapid.Permutation(cut(all.next+uint32(i), data, bundleWidth)).Draw(t, "arrivals")
-			need := int(frames[0].Need)
+			needed, spare := cut(all.next+uint32(i), data, bundleWidth)
+			frames, need := rapid.Permutation(slices.Concat(needed, spare)).Draw(t, "arrivals"), len(needed)
 			if need > fewFrames && len(frames) != need+mostSpares {
 				t.Fatalf("%d frames have %d spares", need, len(frames)-need)
 			}
@@ -105,7 +111,7 @@ func TestAnyFramesThatAreAsManyAsAStripeNeedsRestoreItOnce(t *testing.T) {
 		}
 		for _, frames := range [][]frame{rapid.Permutation(early).Draw(t, "order"), late} {
 			for _, f := range frames {
-				f, err := readFrame(bytes.NewReader(f.encode()))
+				f, err := readFrame(bytes.NewReader(bytes.Join(f.packets(), nil)))
 				ready, failure := all.add(f)
 				if got = append(got, ready...); err != nil || failure != nil {
 					t.Fatal(err, failure)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -15,16 +16,17 @@ import (
 // follow the others, by Reed and Solomon's code. Any that are as many as the stripe needs restore it.
 
 const (
-	// A stripe is cut into more frames only once they have smallestFrame, which fills a packet.
-	// largestFrame fits a connection's first round trip.
-	smallestFrame, largestFrame = 1400, 13_000
+	// A stripe is cut into more frames only once each fills a packet with smallestFrame. None can be read before most of its stripe has come.
+	smallestFrame, largestFrame = 1400, 4 * smallestFrame
 	// A stripe of up to fewFrames has one spare, and a longer one mostSpares.
 	fewFrames, mostSpares = 3, 2
 )
 
 var errBadFrame = errors.New("a frame does not fit its stripe")
 
-// frameHead comes before a frame's data, in 10 bytes.
+const headBytes = 10
+
+// frameHead comes before a frame's data, in headBytes.
 type frameHead struct {
 	// Stripe counts them in one direction, and may wrap around.
 	Stripe uint32
@@ -42,9 +44,10 @@ type frame struct {
 	data []byte
 }
 
-func (f frame) encode() []byte {
+// packets returns the frame as it travels.
+func (f frame) packets() [][]byte {
 	head, _ := binary.Append(nil, binary.BigEndian, f.frameHead) // It fails only for other types.
-	return append(head, f.data...)
+	return slices.Collect(slices.Chunk(append(head, f.data...), headBytes+smallestFrame))
 }
 
 func readFrame(r io.Reader) (f frame, _ error) {
@@ -70,8 +73,8 @@ var coders = sync.OnceValue(func() (all [bundleWidth + 1]reedsolomon.Encoder) {
 // mostNeeded returns into how many frames a stripe may be cut, so that each has a connection of its own, and each spare too.
 func mostNeeded(width int) int { return max(width-mostSpares, 1) }
 
-// cut returns the frames of a stripe, the spares last.
-func cut(stripe uint32, data []byte, width int) []frame {
+// cut returns the frames of a stripe.
+func cut(stripe uint32, data []byte, width int) (needed, spare []frame) {
 	need := min((len(data)+smallestFrame-1)/smallestFrame, mostNeeded(width))
 	head := frameHead{Stripe: stripe, Bytes: uint32(len(data)), Need: uint8(need)}
 	shards, _ := coders()[need].Split(bytes.Clone(data)) // It fails only without data.
@@ -85,12 +88,12 @@ func cut(stripe uint32, data []byte, width int) []frame {
 		head.Index = uint8(i)
 		frames[i] = frame{head, shards[i]}
 	}
-	return frames
+	return frames[:need], frames[need:]
 }
 
 // stripes puts the frames of one direction together. Its zero value awaits the first.
 type stripes struct {
-	// next is the first that has not been passed on whole.
+	// next is the first that has not been passed on.
 	next uint32
 	open map[uint32]*openStripe
 }
@@ -98,8 +101,8 @@ type stripes struct {
 type openStripe struct {
 	frameHead
 	shards [][]byte
-	// come counts the frames that have come, and passed those that have been passed on.
-	come, passed int
+	// come counts the frames that have come.
+	come int
 }
 
 // add takes a frame, and returns the data that can now be passed on, in order.
@@ -116,11 +119,8 @@ func (s *stripes) add(f frame) (ready []byte, _ error) {
 	if err := s.open[f.Stripe].add(f); err != nil {
 		return nil, err
 	}
-	for o := s.open[s.next]; o != nil; o = s.open[s.next] {
-		ready = o.pass(ready)
-		if o.passed < int(o.Need) {
-			break
-		}
+	for o := s.open[s.next]; o != nil && o.come >= int(o.Need); o = s.open[s.next] {
+		ready = append(ready, bytes.Join(o.shards[:o.Need], nil)[:o.Bytes]...)
 		delete(s.open, s.next)
 		s.next++
 	}
@@ -140,13 +140,4 @@ func (o *openStripe) add(f frame) error {
 		return nil
 	}
 	return coders()[o.Need].ReconstructData(o.shards)
-}
-
-// pass appends the frames that are next in order, less their padding.
-func (o *openStripe) pass(to []byte) []byte {
-	for ; o.passed < int(o.Need) && o.shards[o.passed] != nil; o.passed++ {
-		left := max(int(o.Bytes)-o.passed*o.frameBytes(), 0)
-		to = append(to, o.shards[o.passed][:min(left, o.frameBytes())]...)
-	}
-	return to
 }
