@@ -57,7 +57,7 @@ func TestLinksAreIdleAtTheCutAndTransfersResume(t *testing.T) {
 		if published {
 			s.want(2, 1)
 			s.plan.pause.cut = s.now.Add(time.Minute)
-			if s.step(); len(s.plan.transfers) == 0 {
+			if s.step(); len(s.plan.transfers.all) == 0 {
 				t.Error("the ranking did not end the pause")
 			}
 		}

@@ -49,9 +49,9 @@ type holder struct {
 	restUntil time.Time
 
 	// Each pass works these out afresh: the bytes that are under way or ahead
-	// in line, and whether one of the holder's transfers lags.
+	// in line, whether one of the holder's transfers lags, and whether an event's first preview has yet to begin.
 	queued  int
-	stalled bool
+	stalled, awaitsFirst bool
 }
 
 func newHolder(c config.Enrolled) *holder {

@@ -129,7 +129,7 @@ func (g *Gallery) awaitNews(ctx context.Context, changed <-chan struct{}) bool {
 func (g *Gallery) isBusy() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.plan.transfers) > 0 || time.Since(g.toldAt) < longestIdle+tick
+	return len(g.plan.transfers.all) > 0 || time.Since(g.toldAt) < longestIdle+tick
 }
 
 // place is how far the ledger has come. It is zero if that changed while it was read.

@@ -78,8 +78,8 @@ func unseen(o photo.Offer) bool { return o.Size == 0 }
 // and the next pass may choose otherwise.
 func (p *plan) pick(now time.Time, needs []*need) {
 	for _, n := range needs {
-		for _, t := range p.transfers {
-			t.needed = t.needed || t.lags(now) && t.event == n.event && len(n.picks) < n.places && n.admits(t.offer)
+		for _, t := range p.transfers.byEvent[n.event] {
+			t.needed = t.needed || t.lags(now) && len(n.picks) < n.places && n.admits(t.offer)
 		}
 	}
 	for level := range photo.PerEvent {
@@ -105,8 +105,8 @@ func (p *plan) pick(now time.Time, needs []*need) {
 
 func (p *plan) pickOne(now time.Time, n *need) {
 	var own []offer
-	for _, t := range p.transfers {
-		if t.event == n.event && !t.lags(now) {
+	for _, t := range p.transfers.byEvent[n.event] {
+		if !t.lags(now) {
 			own = append(own, t.offer)
 		}
 	}
@@ -137,7 +137,7 @@ func (p *plan) pickOne(now time.Time, n *need) {
 	}
 	h, size := best.holder, p.remaining(best.offer)
 	// A link sends the shortest reply first, so any other must be asked for after an event's first has begun.
-	overtakes := !first && slices.ContainsFunc(p.transfers, func(t *transfer) bool { return t.holder == h && t.first && p.held(t.ID) == 0 })
+	overtakes := !first && h.awaitsFirst
 	if h.hasRoom(size) && !overtakes && !p.pause.holdsStart(now, best.wait) {
 		p.start(now, n.event, best.offer, first)
 	}
@@ -160,7 +160,7 @@ func (p *plan) best(now time.Time, n *need, offers iter.Seq[offer], worst photo.
 			continue
 		}
 		c := choice{offer: o}
-		if t := p.transferOf(o.Digest); t != nil && !t.lags(now) {
+		if t := p.transfers.byDigest[o.Digest]; t != nil && !t.lags(now) {
 			return &choice{offer: t.offer, underWay: t}
 		} else if !o.holder.usable(now) {
 			continue

@@ -2,6 +2,7 @@ package gallery
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ type plan struct {
 	// pinned gives the holders that have yet to send the reports of an event's pinned photos.
 	pinned map[uint64][]*holder
 
-	transfers []*transfer
+	transfers transfers
 	// batch is what the ledger has yet to record, since batchSince.
 	batch      batch
 	batchSince time.Time
@@ -98,7 +99,7 @@ func (p *plan) next(now time.Time) orders {
 			p.confirmOthers(now, s)
 		}
 	}
-	for _, t := range slices.Clone(p.transfers) {
+	for _, t := range slices.Clone(p.transfers.all) {
 		if !t.needed {
 			p.stop(t)
 		}
@@ -139,6 +140,19 @@ func (p *plan) fetchNeeded(now time.Time) {
 
 func (p *plan) searches() []*search { return slices.Concat(p.current, p.contenders, p.past) }
 
+// searchesFor yields those of an event.
+func (p *plan) searchesFor(event uint64) iter.Seq[*search] {
+	return func(yield func(*search) bool) {
+		for _, some := range [][]*search{p.current, p.contenders, p.past} {
+			for _, s := range some {
+				if s.event == event && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (p *plan) record(now time.Time, item *ledger.Item) {
 	if len(p.batch) == 0 {
 		p.batchSince = now
@@ -154,22 +168,26 @@ func (p *plan) want(now time.Time, c *counted, events []ranked) {
 			h.newEpoch()
 		}
 	}
-	earlier := p.searches()
+	earlier := map[uint64]*search{}
+	for _, old := range slices.Backward(p.searches()) {
+		if old.epoch == c.epoch || newest && old.epoch == p.newest.epoch {
+			earlier[old.event] = old
+		}
+	}
 	var searches []*search
+	isWanted := map[*search]bool{}
 	for _, e := range events {
-		s := newSearch(e.Event)
-		if i := slices.IndexFunc(earlier, func(old *search) bool {
-			return old.event == e.Event && (old.epoch == c.epoch || newest && old.epoch == p.newest.epoch)
-		}); i >= 0 {
-			s = earlier[i]
+		s := earlier[e.Event]
+		if s == nil {
+			s = newSearch(e.Event)
 		}
 		s.counted, s.holders, s.late = c, p.lookUp(e.Holders), !newest && (s.late || e.late)
 		s.photosOnly = e.photosOnly
 		s.update(now, e.shown)
 		s.newEpoch(now, p.batch)
-		searches = append(searches, s)
+		searches, isWanted[s] = append(searches, s), true
 	}
-	p.contenders = slices.DeleteFunc(p.contenders, func(s *search) bool { return c.epoch > p.newest.epoch || slices.Contains(searches, s) })
+	p.contenders = slices.DeleteFunc(p.contenders, func(s *search) bool { return c.epoch > p.newest.epoch || isWanted[s] })
 	if !newest {
 		p.keepPast(searches)
 		return
@@ -177,7 +195,7 @@ func (p *plan) want(now time.Time, c *counted, events []ranked) {
 	left := p.current
 	p.newest, p.current = c, searches
 	for _, s := range slices.Concat(left, searches) {
-		s.current = slices.Contains(searches, s)
+		s.current = isWanted[s]
 	}
 	p.keepPast(left)
 }
@@ -195,10 +213,11 @@ func (p *plan) lookUp(ids []string) (holders []*holder) {
 func (p *plan) keepPast(more []*search) {
 	candidates := slices.Concat(more, p.past)
 	p.past = nil
+	isKept := map[*search]bool{}
 	for _, s := range candidates {
 		done := len(s.shown.photos) >= photo.PerEvent && (s.photosOnly || len(s.shown.texts) >= photo.PerEvent) && len(s.shown.unconfirmed) == 0
-		if !s.current && !done && !slices.Contains(p.past, s) {
-			p.past = append(p.past, s)
+		if !s.current && !done && !isKept[s] {
+			p.past, isKept[s] = append(p.past, s), true
 		}
 	}
 	// A late event gives up its place only once it shows something.
@@ -232,7 +251,7 @@ func (p *plan) expect(now time.Time, likely []ranked) {
 
 // setOnline takes in a new or a lost connection. Either ends what the last one carried.
 func (p *plan) setOnline(h *holder, online bool) {
-	for _, t := range slices.Clone(p.transfers) {
+	for _, t := range slices.Clone(p.transfers.all) {
 		if t.holder == h {
 			p.stop(t)
 		}

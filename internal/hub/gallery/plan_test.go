@@ -117,7 +117,7 @@ func TestAPreviewIsSmallOnlyIfTheBoardWaitsForIt(t *testing.T) {
 	s.expect(2)
 	s.run(2 * simStep)
 	var targets []int
-	for _, t := range s.plan.transfers {
+	for _, t := range s.plan.transfers.all {
 		targets = append(targets, t.Target)
 	}
 	if want := []int{photo.SmallBytes, photo.SmallBytes, 12_000}; !slices.Equal(targets, want) {

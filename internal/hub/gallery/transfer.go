@@ -36,13 +36,32 @@ func (t *transfer) lags(now time.Time) bool {
 	return now.Sub(t.heard) > stallAfter || now.Sub(t.started) > stallAfter+slowdown*timeFor(t.load, t.holder.linkRate)
 }
 
-func (p *plan) transferOf(digest uint32) *transfer {
-	for _, t := range p.transfers {
-		if t.Digest == digest {
-			return t
-		}
+// transfers are those under way. A region has thousands at a time.
+type transfers struct {
+	// all are the oldest first. No two have the same digest.
+	all      []*transfer
+	byDigest map[uint32]*transfer
+	byEvent  map[uint64][]*transfer
+}
+
+func (ts *transfers) add(t *transfer) {
+	if ts.byDigest == nil {
+		ts.byDigest, ts.byEvent = map[uint32]*transfer{}, map[uint64][]*transfer{}
 	}
-	return nil
+	ts.all, ts.byDigest[t.Digest], ts.byEvent[t.event] = append(ts.all, t), t, append(ts.byEvent[t.event], t)
+}
+
+// remove returns false for one that had been stopped, whose late news no longer counts.
+func (ts *transfers) remove(t *transfer) bool {
+	if ts.byDigest[t.Digest] != t {
+		return false
+	}
+	isIt := func(other *transfer) bool { return other == t }
+	ts.all, ts.byEvent[t.event] = slices.DeleteFunc(ts.all, isIt), slices.DeleteFunc(ts.byEvent[t.event], isIt)
+	if delete(ts.byDigest, t.Digest); len(ts.byEvent[t.event]) == 0 {
+		delete(ts.byEvent, t.event)
+	}
+	return true
 }
 
 // reviewTransfers sums them up by holder.
@@ -50,11 +69,12 @@ func (p *plan) transferOf(digest uint32) *transfer {
 // of budget delivers in a later epoch, and there may be no other holder.
 func (p *plan) reviewTransfers(now time.Time) {
 	for _, h := range p.holders {
-		h.queued, h.stalled = 0, false
+		h.queued, h.stalled, h.awaitsFirst = 0, false, false
 	}
-	for _, t := range p.transfers {
+	for _, t := range p.transfers.all {
 		t.needed = false
 		t.holder.queued += p.remaining(t.offer)
+		t.holder.awaitsFirst = t.holder.awaitsFirst || t.first && p.held(t.ID) == 0
 		if t.lags(now) {
 			t.holder.stalled = true
 			t.holder.lagged(t.load-p.remaining(t.offer), now.Sub(t.started))
@@ -64,38 +84,27 @@ func (p *plan) reviewTransfers(now time.Time) {
 
 // start fetches the rest of a preview, in place of any holder that lags with it.
 func (p *plan) start(now time.Time, event uint64, o offer, first bool) {
-	if lagging := p.transferOf(o.Digest); lagging != nil {
+	if lagging := p.transfers.byDigest[o.Digest]; lagging != nil {
 		p.stop(lagging)
 		lagging.holder.failed(now)
 	}
 	t := &transfer{o, event, true, first, p.held(o.ID), o.holder.queued + p.remaining(o), now, now}
-	p.transfers = append(p.transfers, t)
+	p.transfers.add(t)
+	o.holder.awaitsFirst = o.holder.awaitsFirst || first && t.offset == 0
 	p.orders.starts = append(p.orders.starts, t)
 }
 
 func (p *plan) stop(t *transfer) {
-	p.end(t)
+	p.transfers.remove(t)
 	p.orders.stops = append(p.orders.stops, t)
-}
-
-// end forgets a transfer. It returns false for one that had been stopped,
-// whose late news no longer counts.
-func (p *plan) end(t *transfer) bool {
-	i := slices.Index(p.transfers, t)
-	if i >= 0 {
-		p.transfers = slices.Delete(p.transfers, i, i+1)
-	}
-	return i >= 0
 }
 
 // received takes in a preview's description, and the number of its next bytes. If it
 // looks like another of its event or like a hidden one, the next pass finds no use for it.
 func (p *plan) received(now time.Time, t *transfer, o photo.Offer, n int) {
 	if !t.seen() {
-		for _, s := range p.searches() {
-			if s.event == t.event {
-				s.described++
-			}
+		for s := range p.searchesFor(t.event) {
+			s.described++
 		}
 	}
 	t.Shot, t.Size, t.heard = o.Shot, o.Size, now
@@ -105,14 +114,12 @@ func (p *plan) received(now time.Time, t *transfer, o photo.Offer, n int) {
 
 // delivered takes in a preview that is checked and stored, with its report.
 func (p *plan) delivered(now time.Time, t *transfer, item *ledger.Item) {
-	if p.end(t) && t.heard.After(t.started) {
+	if p.transfers.remove(t) && t.heard.After(t.started) {
 		t.holder.timed(t.load, now.Sub(t.started))
 		t.holder.rest = 0
 	}
-	for _, s := range p.searches() {
-		if s.event == t.event {
-			s.fetched = append(s.fetched, item)
-		}
+	for s := range p.searchesFor(t.event) {
+		s.fetched = append(s.fetched, item)
 	}
 	item.CountsAt = max(t.countsAt, item.Seq)
 	p.record(now, item)
@@ -120,7 +127,7 @@ func (p *plan) delivered(now time.Time, t *transfer, item *ledger.Item) {
 
 // failed takes in a transfer that ended without its preview.
 func (p *plan) failed(now time.Time, t *transfer, err error) {
-	if !p.end(t) {
+	if !p.transfers.remove(t) {
 		return
 	}
 	if !errors.Is(err, errAbsent) {
