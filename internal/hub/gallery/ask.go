@@ -14,7 +14,7 @@ const (
 	// is mostly answered or waveWait has passed. The first about a past event's photos goes to firstWave.
 	firstWave = 12
 	waveWait  = 1500 * time.Millisecond
-	// stockWait is how long after a ranking a holder's lists may still be on their way.
+	// stockWait is how long after a ranking, or the last lists for it, a holder's lists may still be on their way.
 	stockWait = time.Second
 	// A holder that has maxAsks to answer is asked nothing. Only a question about
 	// photos goes to one that has any, so the others travel together in the next.
@@ -101,7 +101,7 @@ func (p *plan) photoWave(now time.Time, s *search) (wave []*holder) {
 		case !h.stocked || !s.due(s.photoVisits[h], h):
 		case s.lists(h):
 			s.photoVisits[h] = &visit{counted: s.counted}
-		case h.through < s.cuts(h.id).Cut && h.through > 0 && now.Sub(s.since) < stockWait:
+		case p.awaitsLists(now, s, h):
 		case p.askable(now, h, maxAsks):
 			wave = append(wave, h)
 		}
@@ -229,7 +229,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 		q.unask(h)
 	}
 	if q.photos != nil {
-		q.photos.again, q.photos.photos = again, answer.Photos
+		q.photos.again, q.photos.photos, s.asleepUntil = again, answer.Photos, time.Time{}
 	}
 	if q.texts != nil {
 		q.texts.again = again

@@ -28,7 +28,7 @@ func (p *plan) confirmListed(now time.Time, s *search) {
 func (p *plan) confirmOthers(now time.Time, s *search) {
 	for _, item := range s.shown.unconfirmed {
 		h := p.holders[item.Cloudlet]
-		if h == nil || s.asked[reportKey{item.Cloudlet, item.Seq}] {
+		if h == nil || s.asked[reportKey{item.Cloudlet, item.Seq}] || item.Photo != nil && s.photosOnly && p.awaitsLists(now, s, h) {
 			continue
 		}
 		// A stalled transfer is no reason to wait, since the answer is short and goes ahead of it.

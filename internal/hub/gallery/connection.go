@@ -77,9 +77,9 @@ func (g *Gallery) watchStock(h *holder, c *connection, watch photo.Watch) {
 			if err == nil {
 				news, err = photo.ReadStock(reply)
 			}
-			g.tell(func(time.Time) {
+			g.tell(func(now time.Time) {
 				current := g.connections[h] == c
-				if following = current && err == nil && g.plan.stock.update(h, news); current && !following {
+				if following = current && err == nil && g.plan.takeStock(now, h, news); current && !following {
 					g.plan.stock.forget(h)
 					h.stocked = true
 				}

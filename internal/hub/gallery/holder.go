@@ -34,9 +34,10 @@ type holder struct {
 
 	online bool
 	// stocked means that the cloudlet has a photo of something. Its lists have
-	// listed photos in all, and come from a count under scheme, through that report.
+	// listed photos in all, are of events, and come from a count under scheme, through that report.
 	stocked bool
 	listed  int
+	events  map[uint64]bool
 	scheme  entries.Digest
 	through uint64
 	// asks are those that it has yet to answer, oldest first.
@@ -50,12 +51,12 @@ type holder struct {
 
 	// Each pass works these out afresh: the bytes that are under way or ahead
 	// in line, whether one of the holder's transfers lags, and whether an event's first preview has yet to begin.
-	queued  int
+	queued               int
 	stalled, awaitsFirst bool
 }
 
 func newHolder(c config.Enrolled) *holder {
-	h := &holder{id: c.ID}
+	h := &holder{id: c.ID, events: map[uint64]bool{}}
 	h.declare(c.Uplink)
 	return h
 }

@@ -18,8 +18,6 @@ const (
 	// Items are committed in batches, this far apart.
 	photoBatchGap = 100 * time.Millisecond
 	textBatchGap  = 500 * time.Millisecond
-	// Each piece of news wakes the plan, and each pass goes through all searches. So a state's news is gathered for a moment.
-	restPerSearch = 100 * time.Microsecond
 	// A new leader looks at the last resumedChanges announcements for late events.
 	resumedChanges = 100
 )
@@ -346,5 +344,5 @@ func (g *Gallery) dispatch() time.Duration {
 			stop()
 		}
 	}
-	return restPerSearch * time.Duration(len(g.plan.current))
+	return g.plan.rest
 }

@@ -130,7 +130,7 @@ func (p *plan) pickOne(now time.Time, n *need) {
 		return
 	}
 	first := n.current && !n.ahead && len(n.picks) == 0
-	n.picks = append(n.picks, best.Offer)
+	n.picks, n.asleepUntil = append(n.picks, best.Offer), time.Time{}
 	if t := best.underWay; t != nil {
 		t.needed = true
 		return

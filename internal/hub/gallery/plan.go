@@ -35,6 +35,7 @@ type plan struct {
 	newest                    *counted
 	current, past, contenders []*search
 	pause                     pause
+	attention
 	// hidden are the photos that commanders have hidden. None like them is fetched.
 	hidden []photo.Shot
 	// hiddenByID means that one's looks are unknown, as after a restore from an earlier
@@ -71,7 +72,7 @@ type ranked struct {
 }
 
 func newPlan(cloudlets []config.Enrolled, held func(photo.ID) int) *plan {
-	p := &plan{holders: map[string]*holder{}, held: held, stock: stock{}}
+	p := &plan{holders: map[string]*holder{}, held: held, stock: stock{}, attention: attention{stirred: map[uint64]bool{}}}
 	p.seen, _ = simplelru.NewLRU[uint32, photo.Offer](seenPreviews, nil) // fails only for a size below 1
 	p.standDown()
 	for _, c := range cloudlets {
@@ -93,7 +94,8 @@ func (p *plan) next(now time.Time) orders {
 		for _, s := range searches {
 			p.confirmListed(now, s)
 		}
-		p.fetchNeeded(now)
+		searches = p.inTurn(now, searches)
+		p.fetchNeeded(now, p.awake(now, searches))
 		p.askAround(now, searches)
 		for _, s := range searches {
 			p.confirmOthers(now, s)
@@ -111,9 +113,9 @@ func (p *plan) next(now time.Time) orders {
 
 // fetchNeeded serves the board first, then the next ranking, and past ones last.
 // A wrong guess at the next costs only bytes, since the ledger judges what arrives.
-func (p *plan) fetchNeeded(now time.Time) {
+func (p *plan) fetchNeeded(now time.Time, searches []*search) {
 	var urgent, ahead, rest []*need
-	for _, s := range slices.Concat(p.current, p.past) {
+	for _, s := range searches {
 		// It may be about to get back the photos that it had before an upgrade.
 		if s.lacking = false; slices.ContainsFunc(p.pinned[s.event], func(h *holder) bool { return h.usable(now) }) {
 			continue
@@ -164,6 +166,7 @@ func (p *plan) record(now time.Time, item *ledger.Item) {
 func (p *plan) want(now time.Time, c *counted, events []ranked) {
 	newest := c.epoch >= p.newest.epoch
 	if c.epoch > p.newest.epoch {
+		p.rankedAt = now
 		for _, h := range p.holders {
 			h.newEpoch()
 		}

@@ -70,6 +70,8 @@ type search struct {
 	waveAt  time.Time
 	// idleUntil spares a fruitless look through all holders in every pass.
 	idleUntil time.Time
+	// asleepUntil spares a fruitless look through all offers.
+	asleepUntil time.Time
 }
 
 type photoKey struct {
@@ -107,6 +109,9 @@ func (s *search) update(now time.Time, shown showing) {
 		s.textsAsked, s.textsGained, s.idleUntil = 0, 0, time.Time{}
 		clear(s.textVisits)
 	}
+	if !slices.Equal(shown.photos, s.shown.photos) || !slices.Equal(shown.lasting, s.shown.lasting) {
+		s.asleepUntil = time.Time{}
+	}
 	s.shown = shown
 }
 
@@ -115,7 +120,7 @@ func (s *search) newEpoch(now time.Time, batch batch) {
 	s.fetched = slices.DeleteFunc(s.fetched, func(item *ledger.Item) bool { return !slices.Contains(batch, item) })
 	s.since, s.described, s.photosAsked, s.textsAsked, s.textsGained = now, 0, 0, 0, 0
 	s.awaited, s.waveAt = 0, time.Time{} // a wave about the last ranking holds up none about this one
-	s.idleUntil = time.Time{}
+	s.idleUntil, s.asleepUntil = time.Time{}, time.Time{}
 	clear(s.absent)
 	clear(s.uncounted)
 	clear(s.asked)

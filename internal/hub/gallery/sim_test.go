@@ -332,14 +332,14 @@ func (s *sim) list(c *simCloudlet) {
 		return
 	}
 	if c.upToDate = true; c.reticent {
-		s.plan.stock.update(h, photo.Stock{})
+		s.plan.takeStock(s.now, h, photo.Stock{})
 		return
 	}
 	lists := map[uint64][]photo.Original{}
 	for event := range c.offers {
 		lists[event] = c.originals(event)
 	}
-	s.plan.stock.update(h, photo.Stock{Scheme: simScheme, Through: 1<<32 + s.cut, Changes: photo.Changes(c.listed, lists)})
+	s.plan.takeStock(s.now, h, photo.Stock{Scheme: simScheme, Through: 1<<32 + s.cut, Changes: photo.Changes(c.listed, lists)})
 	c.listed = lists
 }
 

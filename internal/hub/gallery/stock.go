@@ -38,8 +38,9 @@ func (s stock) set(event uint64, h *holder, list []photo.Original) {
 		s[event] = map[*holder][]photo.Original{}
 	}
 	h.listed += len(list) - len(s[event][h])
-	if s[event][h] = list; len(list) == 0 {
+	if s[event][h], h.events[event] = list, true; len(list) == 0 {
 		delete(s[event], h)
+		delete(h.events, event)
 	}
 	if len(s[event]) == 0 {
 		delete(s, event)
@@ -47,10 +48,8 @@ func (s stock) set(event uint64, h *holder, list []photo.Original) {
 }
 
 func (s stock) forget(h *holder) {
-	for event, lists := range s {
-		if lists[h] != nil {
-			s.set(event, h, nil)
-		}
+	for event := range h.events {
+		s.set(event, h, nil)
 	}
 	h.scheme, h.through = 0, 0
 }
