@@ -90,6 +90,7 @@ func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*G
 		return nil, fmt.Errorf("opening the photo gallery: %w", err)
 	}
 	membership := hubLedger.Membership()
+	membership.SortAhead()
 	g := &Gallery{
 		ledger: hubLedger, files: f, plan: newPlan(cloudlets, f.size), looks: newLooks(hubLedger.FirstRules().Settings.Epoch()),
 		members:  func(r *ranking.Ranking) (members, error) { return membership.Of(r) },

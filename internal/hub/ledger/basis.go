@@ -120,12 +120,21 @@ func (l *Ledger) basisOf(index uint64) (*step.Basis, error) {
 	}
 	snapshot = cmp.Or(snapshot, &step.Snapshot{Catalog: m.catalog()})
 	published := m.published[index-1]
-	b := &step.Basis{Step: *record, Rules: m.editions[published.Edition].rules, Catalog: snapshot.Catalog}
+	b, err := m.basisOf(record, snapshot, published.Edition, published.Vocabularies)
+	if err == nil {
+		l.bases.Add(index, b)
+	}
+	return b, err
+}
+
+// basisOf is given the editions that a step's fact names.
+func (m *memory) basisOf(record *ranking.Step, snapshot *step.Snapshot, edition int, vocabularies map[string]int) (_ *step.Basis, err error) {
+	b := &step.Basis{Step: *record, Rules: m.editions[edition].rules, Catalog: snapshot.Catalog}
 	readers := map[string]*tally.Reader{}
 	for _, p := range record.Producers {
 		if readers[p.Vocabulary] == nil {
 			readBy := b.Rules
-			if edition, other := published.Vocabularies[p.Vocabulary]; other {
+			if edition, other := vocabularies[p.Vocabulary]; other {
 				readBy = m.editions[edition].rules
 			}
 			readers[p.Vocabulary] = tally.ReaderBy(b.Rules, readBy.Vocabulary())
@@ -135,7 +144,6 @@ func (l *Ledger) basisOf(index uint64) (*step.Basis, error) {
 	if b.Scheme, err = snapshot.Scheme(b.Rules); err != nil {
 		return nil, err
 	}
-	l.bases.Add(index, b)
 	return b, nil
 }
 

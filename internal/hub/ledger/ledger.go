@@ -28,6 +28,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/boltfile"
@@ -80,6 +81,7 @@ type common struct {
 	queue   commit.Queue
 
 	caches
+	sortsAhead atomic.Pointer[Membership]
 
 	// sealing is held, before applying, by whoever writes a volume or changes their list.
 	sealing sync.Mutex

@@ -39,13 +39,15 @@ type Membership struct {
 	members *lru.Cache[uint64, *Members]
 	archive *step.Archive
 	votes   *lru.Cache[*Item, *itemVote]
+	// ahead is nil unless this hub has proposed a ranking.
+	ahead atomic.Pointer[sortedAhead]
 }
 
 // Membership returns a Membership with an empty cache.
 func (l *Ledger) Membership() *Membership {
 	members, _ := lru.New[uint64, *Members](cachedMembers) // fails only for a size below 1
 	votes, _ := lru.New[*Item, *itemVote](cachedVotes)
-	return &Membership{l, members, step.ArchiveOf(l.Around), votes}
+	return &Membership{ledger: l, members: members, archive: step.ArchiveOf(l.Around), votes: votes}
 }
 
 // Members sorts items under the events of one ranking, by the code that scored
@@ -61,12 +63,14 @@ type Members struct {
 	catalogEpoch int64
 	// closings are worked out only once an item lies within the cuts.
 	closings, closingsForLate func() ([]scoped, error)
+	lacksClosings             atomic.Bool
+	// uncommitted is the basis while the step is on its way to the ledger.
+	uncommitted atomic.Pointer[step.Basis]
 	// failure is why there is no basis.
 	failure atomic.Pointer[error]
 	// settings has each Setting that was asked for.
 	settings sync.Map
 
-	mu            sync.Mutex
 	photos, texts sorted
 }
 
@@ -77,6 +81,7 @@ type reportKey struct {
 
 // sorted is the first items of a list, by event.
 type sorted struct {
+	mu      sync.Mutex
 	count   int
 	byEvent map[uint64][]*Item
 }
@@ -90,25 +95,14 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 	if m, ok := s.members.Get(index); ok {
 		return m, nil
 	}
-	record, err := s.ledger.Step(index)
-	if err != nil {
-		return nil, err
+	m := s.adopt(index)
+	if m == nil {
+		record, err := s.ledger.Step(index)
+		if err != nil {
+			return nil, err
+		}
+		m = s.newMembers(record, s.ledger.CatalogEpoch(r))
 	}
-	m := &Members{ledger: s.ledger, step: record, votes: s.votes, producers: map[string]int{}, catalogEpoch: s.ledger.CatalogEpoch(r),
-		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}}
-	for i, p := range record.Producers {
-		m.producers[p.ID] = i
-	}
-	closings := func(forLate bool) func() ([]scoped, error) {
-		return sync.OnceValues(func() ([]scoped, error) {
-			b, err := m.basis()
-			if err != nil {
-				return nil, err
-			}
-			return s.closingsOf(b, forLate)
-		})
-	}
-	m.closings, m.closingsForLate = closings(false), closings(true)
 	if len(s.ledger.disk.shelf.lacks()) > 0 { // Members would remember a failure that is about to pass.
 		if _, err := m.closings(); errors.Is(err, ranking.ErrFetching) {
 			return nil, err
@@ -120,8 +114,34 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 	return m, nil
 }
 
+func (s *Membership) newMembers(record *ranking.Step, catalogEpoch int64) *Members {
+	m := &Members{ledger: s.ledger, step: record, votes: s.votes, producers: map[string]int{}, catalogEpoch: catalogEpoch,
+		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}}
+	for i, p := range record.Producers {
+		m.producers[p.ID] = i
+	}
+	closings := func(forLate bool) func() ([]scoped, error) {
+		return sync.OnceValues(func() ([]scoped, error) {
+			b, err := m.basis()
+			if err != nil {
+				return nil, err
+			}
+			all, err := s.closingsOf(b, forLate)
+			if err != nil {
+				m.lacksClosings.Store(true)
+			}
+			return all, err
+		})
+	}
+	m.closings, m.closingsForLate = closings(false), closings(true)
+	return m
+}
+
 // basis is not kept, since a search for a past event's photos can hold its Members for hours.
 func (m *Members) basis() (*step.Basis, error) {
+	if b := m.uncommitted.Load(); b != nil {
+		return b, nil
+	}
 	if failure := m.failure.Load(); failure != nil {
 		return nil, *failure
 	}
@@ -176,10 +196,9 @@ func (m *Members) Texts(event uint64) []*Item {
 	return m.of(event, &m.texts, now.photos.texts, &now)
 }
 
-func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Item {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	// A ranking's first reader waits for this, and a region's window holds thousands of photos.
+// takeIn sorts a list's new items. The caller holds s.mu.
+func (m *Members) takeIn(s *sorted, list itemList, now *memory) {
+	// A region's window holds thousands of photos.
 	fresh := list.after(&s.count)
 	for i, id := range parallel.Map(fresh, func(item *Item) *uint64 {
 		if id, counted := m.eventOf(item, now); counted {
@@ -191,6 +210,12 @@ func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Ite
 			s.byEvent[*id] = append(s.byEvent[*id], fresh[i])
 		}
 	}
+}
+
+func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.takeIn(s, list, now)
 	rulings := map[string]uint64{}
 	return slices.DeleteFunc(slices.Clone(s.byEvent[event]), func(item *Item) bool {
 		if item.Pinned() {

@@ -25,14 +25,18 @@ func fireLat(event int) float64 { return 29 + float64(event)/50 }
 
 // publishFires ranks fires E-1 and on, with p0's reports after start and through cut.
 func publishFires(t testing.TB, l *ledger.Ledger, epoch int64, fires int, start, cut uint64) *ranking.Ranking {
+	ledgertest.Commit(t, l, firesEntry(l, epoch, fires, start, cut))
+	return must(l.Ranking(epoch))
+}
+
+func firesEntry(l *ledger.Ledger, epoch int64, fires int, start, cut uint64) ledger.Entry {
 	e := ledgertest.Next(l, epoch, slices.Repeat([]string{"Fire"}, fires)...)
 	for i := range fires {
 		event := &e.State.Catalog.Events[i]
 		event.Kind, event.Shape = "fire", []catalog.Disc{{Centre: geo.FromDegrees(fireLat(i+1), -90), RadiusM: 160}}
 	}
 	e.Step.Producers[0].Cuts = ranking.Cuts{Cut: cut, Earlier: []uint64{start}}
-	ledgertest.Commit(t, l, e)
-	return must(l.Ranking(epoch))
+	return e
 }
 
 func fireText(cloudlet string, seq uint64, event int) *ledger.Item {

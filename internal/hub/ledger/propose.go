@@ -57,7 +57,8 @@ func (l *Ledger) commandFor(e Entry) (*stepCommand, error) {
 		return nil, err
 	}
 	e.Step.Rules = l.Version(e.Rules)
-	m, content, err := l.contentUnless(e, func(m *memory) error { return m.checkStep(&e.Step, new(publishedFact)) })
+	var editions publishedFact
+	m, content, err := l.contentUnless(e, func(m *memory) error { return m.checkStep(&e.Step, &editions) })
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +88,9 @@ func (l *Ledger) commandFor(e Entry) (*stepCommand, error) {
 		}
 		return bases[p]
 	}, deltaMark)
+	if membership := l.sortsAhead.Load(); membership != nil && err == nil && content.snapshot != nil && m.becomesLatest(s) {
+		membership.begin(content, &m, editions)
+	}
 	return c, err
 }
 

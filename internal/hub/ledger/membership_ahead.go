@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"maps"
+	"reflect"
+	"sync"
+
+	"crest/internal/base/contain"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+)
+
+// A ranking's first reader needs its photos, and sorting a region's takes as long as ten reads. But a commit
+// mostly waits for the other hubs. So the hub that proposes a ranking sorts its items meanwhile.
+
+// sortedAhead is the Members of a ranking that was proposed, and all of the ledger that they go by.
+type sortedAhead struct {
+	record   *ranking.Step
+	snapshot *step.Snapshot
+	editions publishedFact
+	losses   int
+	// members gives nil after a failure.
+	members func() *Members
+}
+
+// SortAhead has s begin on each latest ranking as soon as this hub proposes it. It takes the place of any other Membership that did so.
+func (s *Membership) SortAhead() { s.ledger.sortsAhead.Store(s) }
+
+// begin is given a step's content, the memory that it follows, and the editions that checkStep has found.
+func (s *Membership) begin(c *stepContent, now *memory, editions publishedFact) {
+	record := new(c.record.Step)
+	ahead := &sortedAhead{record: record, snapshot: c.snapshot, editions: editions, losses: len(now.losses)}
+	ahead.members = sync.OnceValue(func() *Members {
+		m := s.newMembers(record, record.Epoch)
+		err := contain.Run(func() error {
+			b, err := now.basisOf(record, ahead.snapshot, editions.Edition, editions.Vocabularies)
+			if err == nil {
+				m.uncommitted.Store(b)
+				m.takeIn(&m.photos, now.photos.photos, now)
+				m.takeIn(&m.texts, now.photos.texts, now)
+			}
+			return err
+		})
+		if err != nil || m.lacksClosings.Load() {
+			return nil
+		}
+		return m
+	})
+	s.ahead.Store(ahead)
+	go ahead.members()
+}
+
+// adopt returns the Members that were sorted ahead, if a committed step is the very one that they are of, and else nil.
+func (s *Membership) adopt(index uint64) *Members {
+	ahead := s.ahead.Load()
+	if ahead == nil || ahead.record.Index != index {
+		return nil
+	}
+	now := s.ledger.view()
+	record, _ := s.ledger.steps.Get(index)
+	snapshot, _ := s.ledger.snapshots.Get(index)
+	note := now.published[index-1]
+	isSameStep := snapshot == ahead.snapshot && reflect.DeepEqual(record, ahead.record)
+	hasSameRules := note.Edition == ahead.editions.Edition && maps.Equal(note.Vocabularies, ahead.editions.Vocabularies)
+	if !isSameStep || !hasSameRules || len(now.losses) != ahead.losses {
+		return nil
+	}
+	m := ahead.members()
+	if m != nil {
+		if b := m.uncommitted.Load(); b != nil {
+			s.ledger.bases.Add(index, b)
+			m.uncommitted.Store(nil)
+		}
+	}
+	return m
+}

@@ -1,0 +1,81 @@
+package ledger_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/ledger/ledgertest"
+	"crest/internal/step"
+)
+
+// slowLog lets something else happen while the next entry is on its way, or keeps that entry back.
+type slowLog struct {
+	ledger    *ledger.Ledger
+	meanwhile func()
+	keepsBack bool
+	kept      [][]byte
+}
+
+func (log *slowLog) Append(entry []byte, _ bool) error {
+	if meanwhile := log.meanwhile; meanwhile != nil {
+		log.meanwhile = nil
+		meanwhile()
+	}
+	if log.keepsBack {
+		log.kept = append(log.kept, entry)
+		return errors.New("no majority")
+	}
+	return log.ledger.Apply(log.ledger.Applied()+1, entry)
+}
+
+func TestItemsThatAreSortedDuringACommitShowAsIfSortedAfterIt(t *testing.T) {
+	const fires = 3
+	random, l := rand.New(rand.NewPCG(79, 1)), ledgertest.Open(t, t.TempDir())
+	log, ahead := &slowLog{ledger: l}, l.Membership()
+	l.Replicate(log)
+	ahead.SortAhead()
+	var seq uint64
+	addItems := func() {
+		for range 4 {
+			seq++
+			must(0, l.AddItems([]*ledger.Item{fireText("p0", seq, 1+random.IntN(fires))}))
+		}
+	}
+	shown := 0
+	for epoch := int64(ledgertest.Epoch); epoch < ledgertest.Epoch+40; epoch++ {
+		addItems()
+		entryThrough := func(cut uint64) ledger.Entry {
+			e := firesEntry(l, epoch, fires, seq-min(seq, 12), cut)
+			e.Snapshot = &step.Snapshot{Epoch: epoch}
+			return e
+		}
+		switch random.IntN(4) {
+		case 0:
+			log.meanwhile = addItems
+		case 1:
+			log.meanwhile = func() { must(l.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "Ana"})) }
+		case 2:
+			log.keepsBack, log.kept = true, nil
+		}
+		err := l.Commit(entryThrough(seq + 2))
+		if log.keepsBack { // Another proposal follows, and then the first is committed after all.
+			_ = l.Commit(entryThrough(seq - 3))
+			log.keepsBack = false
+			err = log.Append(log.kept[0], false)
+		}
+		must(0, err)
+
+		got, want := must(ahead.Of(l.Latest())), must(l.Membership().Of(l.Latest()))
+		for event := range uint64(fires) {
+			if shown += len(want.Texts(event + 1)); !slices.Equal(got.Texts(event+1), want.Texts(event+1)) {
+				t.Fatalf("in epoch %d, event %d shows %d texts, and should show %d", epoch-ledgertest.Epoch, event+1, len(got.Texts(event+1)), len(want.Texts(event+1)))
+			}
+		}
+	}
+	if shown < 100 {
+		t.Errorf("only %d texts were shown", shown)
+	}
+}
