@@ -9,7 +9,7 @@
 // At the leading hub a plan, which does no I/O, runs one search for each event.
 // A holder is a cloudlet with reports of an event. Holders list their photos after
 // each count (stock.go), and are asked for texts and about past rankings (ask.go).
-// A district's rows are searched for only while someone looks (looks.go).
+// A district's rows are searched for only while someone looks (looks.go), and let the board go first (attention.go).
 // An item shows in a ranking once its holder has confirmed that it still counts (confirm.go).
 // The plan picks among the listed photos (pick.go), and fetches each pick in a transfer
 // (transfer.go). The Gallery carries out the plan's orders, each in a goroutine of
@@ -17,7 +17,8 @@
 //
 // # What is shown, and when
 //
-// Every ranked event gets its first photo before any event gets a second, and past rankings come last. Transfers pause around an
+// Every ranked event gets its first photo before any event gets a second, and past rankings come last. Districts' rows
+// wait up to 4 s for the board's first photos. Transfers pause around an
 // epoch's end: for about 2 s, or 16 s behind a shared terminal.
 //
 // Only a cloudlet knows whether its report was corrected or taken back. So a photo or text in doubt shows only once the cloudlet

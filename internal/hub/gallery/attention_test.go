@@ -1,0 +1,82 @@
+package gallery
+
+import (
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
+// publishRows ranks event 0 on the board, and the others as districts' rows.
+func (s *sim) publishRows(epoch int64, events int) {
+	m := simRanking{s, ranking.Cuts{Cut: 1<<32 + s.cut, Earlier: []uint64{s.faded, 0}}}
+	var all []ranked
+	for _, w := range s.wanted(top(events)...) {
+		all = append(all, ranked{Wanted: w, shown: s.showing(m, w.Event), photosOnly: w.Event > 0})
+	}
+	s.plan.want(s.now, &counted{epoch, simScheme, m}, all)
+}
+
+func TestDistrictsRowsLetTheBoardsFirstPhotoGoFirstButNotForLong(t *testing.T) {
+	for _, boardHasOne := range []bool{true, false} {
+		s := newSim(t, 1, uplinks(4, 64)...)
+		if boardHasOne {
+			s.giveNew(0, 0, 1)
+		}
+		for row := range 3 {
+			s.giveNew(1+row, uint64(1+row), 1)
+		}
+		s.step()
+		s.publishRows(1, 4)
+		for start := s.now; len(s.shots(0)) == 0 && s.now.Sub(start) < boardFirstFor; s.step() {
+			for _, transfer := range s.plan.transfers.all {
+				if transfer.event > 0 {
+					t.Fatalf("after %v, a row's photo travels while the board has none", s.now.Sub(start))
+				}
+			}
+		}
+		s.await(4*time.Second, 1, 1, 2, 3)
+	}
+}
+
+func TestARowWithNothingToFetchSleepsUntilAPhotoIsListed(t *testing.T) {
+	const rows = 200
+	s := newSim(t, 1, uplinks(2, 512)...)
+	s.giveNew(0, 0, 1)
+	s.giveNew(1, rows+1, 1)
+	s.step()
+	s.publishRows(1, 1+rows)
+	s.run(5 * time.Second)
+	if s.plan.rest > rows*restPerSearch/10 {
+		t.Errorf("a pass with nothing to do is followed by a rest of %v", s.plan.rest)
+	}
+	for row := range uint64(5) {
+		s.giveNew(1, 1+row, 1)
+		if s.run(2 * simStep); len(s.plan.transfers.byEvent[1+row]) != 1 {
+			t.Fatalf("row %d has not woken", 1+row)
+		}
+		s.await(3*time.Second, 1, 1+row)
+	}
+}
+
+func TestHoldersAreNotAskedForPhotosWhileTheFleetsListsAreComing(t *testing.T) {
+	const listing = 20
+	s := newSim(t, 1, uplinks(listing+1, 512)...)
+	for c := range s.cloudlets {
+		s.giveNew(c, 99, 1)
+	}
+	s.step()
+	s.cut++
+	s.publish(1, false, 1)
+	search := s.plan.current[0]
+	for _, c := range s.cloudlets[:listing] {
+		s.run(stockWait / 4)
+		s.list(c)
+	}
+	if search.photosAsked > 0 {
+		t.Errorf("%d holders were asked for what their lists would say", search.photosAsked)
+	}
+	if s.run(2 * stockWait); search.photosAsked != 1 {
+		t.Errorf("%d holders were asked, and one has sent no list", search.photosAsked)
+	}
+}
