@@ -22,6 +22,8 @@ type member struct {
 	enrolled config.Enrolled
 	signer   // under mu
 	revoked  atomic.Bool
+	// isAwaited is true once a new leader has found that the cloudlet's copy does not suffice.
+	isAwaited atomic.Bool
 	// limits are by what a reply is to, and then for the host that it last spoke from and for all others.
 	limits [asks]struct{ home, away replyLimit }
 	// noticeAt is when it last said that its daily cap is spent, unless it has been heard since.

@@ -74,7 +74,7 @@ func (c *Conn) mayGreet(now time.Time) bool {
 // at once, so even packets without data wait their turn. Repeats go last, and so do the cloudlets whose pushes it has, unless it has more to ask them.
 func (c *Conn) greetingRank(now time.Time) share.Rank {
 	l := c.lanes[rankingLane]
-	if e, atHub := c.end.(*hubEnd); atHub && e.standby != nil && time.Since(e.standby.copiedAt) < provePatience && l.Pending() == 0 {
+	if e, atHub := c.end.(*hubEnd); atHub && e.standby != nil && time.Since(e.standby.copiedAt) < provePatience && l.Pending() == 0 && !e.member.isAwaited.Load() {
 		return share.Spare
 	}
 	if l.Due(now).Piece || l.Unanswered().IsZero() {

@@ -191,6 +191,14 @@ func (m *member) hearStandby(d datagram, from route) {
 // HandleCopies is Handle for what the cloudlet has given to CopyToSuccessor while another hub led, or seemed to.
 func (c *Conn) HandleCopies(f func(msg []byte, err error)) { c.handle(controlLane, f) }
 
+// CallFirst has a new leader call a cloudlet as early as one whose copy it lacks.
+func (l *Listener) CallFirst(id string) {
+	if m := l.fleet.named(id); m != nil {
+		m.isAwaited.Store(true)
+		m.takeTurn()
+	}
+}
+
 // NameSuccessor tells the cloudlets the public key of the hub that is most likely to lead next.
 func (l *Listener) NameSuccessor(publicKey string) error {
 	key, err := config.ParsePublicKey(publicKey)

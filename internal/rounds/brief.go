@@ -12,6 +12,7 @@ import (
 
 // A leader briefs its successor on each push that it asks for before a cut, and passes on the drafts. The cloudlet sends the
 // successor a copy of its answer. If the leader dies, the successor so has the push when it is elected, and needs no link for it.
+// A push under a part comes with the touches that are newer than its question, so the successor can tell whether the part had all that it needed.
 // Whatever is missing, or does not fit together, is dropped, and the cloudlet resumes its push on its new link (resume.go).
 
 const (
@@ -30,7 +31,7 @@ func isCopied(q *message.Question) bool {
 	if q.Fetch != nil {
 		return q.Fetch.Standing && q.At() == tally.Final
 	}
-	return q.Sums != nil && q.Sums.Push != nil && q.ID > 0 && q.Track == 0 && !q.Tentative && q.Loan == nil && !q.WantsTouches()
+	return q.Sums != nil && q.Sums.Push != nil && q.ID > 0 && q.Track == 0 && !q.Tentative && q.Loan == nil
 }
 
 // Copy returns what to send the successor, given a message that answers a task and how long ago the task was due, or nil for nothing.
@@ -38,6 +39,11 @@ func isCopied(q *message.Question) bool {
 func (r *Responder) Copy(t *Task, answer []byte, late time.Duration) []byte {
 	if !isCopied(t.Question) || late > copyWithin {
 		return nil
+	}
+	if t.WantsTouches() {
+		if answer = r.touches.sinceAsked(t, answer); answer == nil {
+			return nil
+		}
 	}
 	return message.Copy{Link: r.link, Drafts: t.drafts.early, Messages: append(slices.Clone(t.drafts.late), answer)}.Encode()
 }
@@ -54,7 +60,11 @@ func (c *Coordinator) brief(p *peer, q *question, now time.Time) {
 		ID: q.ID, Epoch: q.Epoch, WantEarlier: q.WantEarlier, Check: &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}, Vocabulary: q.Vocabulary,
 		Frame: message.Placed{Slot: q.Frame.Slot}, Scheme: message.Placed{Slot: q.Scheme.Slot}, Sums: q.Sums,
 	}
-	c.config.Brief(p.ID, pushKey, message.Brief{Hello: hello, Cuts: q.into.cuts, Before: q.before, Censuses: p.censuses}.Encode())
+	b := message.Brief{Hello: hello, Cuts: q.into.cuts, Before: q.before, Censuses: p.censuses}
+	if q.part != nil {
+		b.Part = q.part.Events
+	}
+	c.config.Brief(p.ID, pushKey, b.Encode())
 	drafts := 0
 	q.passOn = func(draft []byte) {
 		c.config.Brief(p.ID, draftKey(drafts), message.Copy{Link: hello.Link, Drafts: drafts, Messages: [][]byte{draft}}.Encode())
@@ -85,7 +95,7 @@ func (c *Coordinator) TakeCopy(id string, data []byte, now time.Time) {
 		clear(p.epochs)
 		return
 	}
-	c.copies++
+	c.copies, c.uncalled = c.copies+1, append(c.uncalled, p)
 }
 
 // owesCopy reports whether the last leader's briefings have a cloudlet answer at an epoch's end with a copy.
@@ -113,7 +123,8 @@ func (c *Coordinator) takeCopy(p *peer, briefings map[string][]byte, data []byte
 	}
 	p.greet(b.Hello, c.vocabularies)
 	c.checkBook(p)
-	if c.resume(p, asked, now); len(p.link.asked) == 0 {
+	part := c.partOf(b)
+	if c.resume(p, asked, part, now); len(p.link.asked) == 0 || (part != nil) != message.IsTouches(messages[len(messages)-1]) {
 		return errContradiction
 	}
 	p.takeCensuses(b.Censuses)
@@ -123,14 +134,32 @@ func (c *Coordinator) takeCopy(p *peer, briefings map[string][]byte, data []byte
 		q.into.cuts, q.into.hasEarlier = b.Cuts, true
 	}
 	for _, m := range messages {
-		if err := p.receive(m, now); err != nil {
+		if err := p.receiveFromLink(m, now); err != nil {
 			return err
 		}
 	}
 	if !p.pushed(q.Epoch) {
 		return errContradiction
 	}
+	if part != nil {
+		p.heldParts[asked.Scheme.Slot] = heldSet{part.Entries, part.Digest}
+	}
+	if part != nil && !q.isVoid {
+		q.into.part = cutPart{q.under.Digest, part}
+	}
 	p.link.inherits, p.copied, p.trips = true, &b.Hello, [2]time.Duration{}
+	return nil
+}
+
+// partOf returns the part of the committed scheme that a brief's question was under, or nil if that was no such part.
+func (c *Coordinator) partOf(b message.Brief) *tally.Part {
+	whole, held := c.committedScheme(), b.Hello.Schemes[b.Hello.Resumed.Scheme.Slot]
+	if whole == nil || held == whole.Digest || len(b.Part) > 0 && slices.Max(b.Part) >= len(whole.Events) {
+		return nil
+	}
+	if part := whole.Part(nil, b.Part); part.Digest == held {
+		return part
+	}
 	return nil
 }
 
@@ -138,7 +167,10 @@ func (c *Coordinator) takeCopy(p *peer, briefings map[string][]byte, data []byte
 func messagesOf(data []byte, briefings map[string][]byte, link uint32, id uint64) (all [][]byte) {
 	read := func(data []byte) (message.Copy, bool) {
 		c, err := message.DecodeCopy(data)
-		isOther := func(m []byte) bool { answers, err := message.AnswerID(m); return err != nil || answers != id }
+		isOther := func(m []byte) bool {
+			answers, err := message.AnswerID(message.AfterTouches(m))
+			return err != nil || answers != id
+		}
 		return c, err == nil && c.Link == link && len(c.Messages) > 0 && !slices.ContainsFunc(c.Messages, isOther)
 	}
 	last, ok := read(data)
@@ -151,6 +183,20 @@ func messagesOf(data []byte, briefings map[string][]byte, link uint32, id uint64
 		return nil
 	}
 	return append(all, last.Messages...)
+}
+
+// needsLink reports whether the hub has only a copy from a peer, and has more to ask than that answers.
+func (p *peer) needsLink() bool { return p.link != nil && p.link.inherits && len(p.link.asked) > 0 }
+
+// Urgent returns, once each, the cloudlets whose copies do not suffice. A new leader should call them before the others. Call it after Outbox.
+func (c *Coordinator) Urgent() (ids []string) {
+	c.uncalled = slices.DeleteFunc(c.uncalled, func(p *peer) bool {
+		if p.needsLink() {
+			ids = append(ids, p.ID)
+		}
+		return p.needsLink() || p.link == nil || !p.link.inherits
+	})
+	return ids
 }
 
 // awaitsHello reports whether the next message from a peer must be a Hello.

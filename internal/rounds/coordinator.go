@@ -221,7 +221,7 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 	p.greet(hello, c.vocabularies)
 	c.chooseAtHello(p, hello, now)
 	if c.checkBook(p); hello.Resumed != nil {
-		c.resume(p, hello.Resumed, now)
+		c.resume(p, hello.Resumed, nil, now)
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ type gathering struct {
 	linkedAt time.Time
 	// copies counts the cloudlets whose copies have been taken.
 	copies int
+	// uncalled are those of them that have yet to say Hello, and to be named by Urgent.
+	uncalled []*peer
 }
 
 func (g *gathering) gathers() bool { return !g.from.IsZero() }

@@ -10,8 +10,8 @@ import (
 	"crest/internal/step/tally"
 )
 
-// Which busy cloudlets get parts. A part costs a round trip whenever a vote touches a new event, and a new leader cannot use
-// a push that was made under one. So a link gets whole schemes unless those would come too late, or parts save many bytes.
+// Which busy cloudlets get parts. A part costs a round trip whenever a vote touches a new event.
+// So a link gets whole schemes unless those would come too late, or parts save many bytes.
 
 const (
 	// Parts must save worthParts bytes an epoch, or one part in partsShare of the budget.
@@ -44,6 +44,9 @@ func (c *Coordinator) chooseParts(p *peer) {
 
 // partsInHaste comes before each question. It turns to parts if the update of a whole scheme would not arrive in time for the ranking, or fit the budget.
 func (c *Coordinator) partsInHaste(p *peer, q *question, now time.Time) {
+	if q.part = p.copiedPartFor(q); q.part != nil {
+		return
+	}
 	link, scheme := p.link, cmp.Or(q.under, c.committedScheme())
 	if link.standIn != nil || link.parts.areSent || !link.mayGetParts() || scheme == nil || slices.Contains(link.schemes.digests[:], scheme.Digest) {
 		return

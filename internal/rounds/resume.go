@@ -90,20 +90,20 @@ func (c *Coordinator) isCommitted(s *tally.Scheme) bool {
 	return committed != nil && s.Digest == committed.Digest
 }
 
-// resume awaits the answer to a question in a Hello, if it is of use.
-func (c *Coordinator) resume(p *peer, asked *message.Question, now time.Time) {
+// resume awaits the answer to a question in a Hello, if it is of use. part is nil unless the question was under one.
+func (c *Coordinator) resume(p *peer, asked *message.Question, part *tally.Part, now time.Time) {
 	link := p.link
 	if asked.Sums == nil || asked.Epoch != c.state.Learned || p.lost || !p.linked() ||
 		p.mark.Cut > 0 && (asked.Check == nil || *asked.Check != message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}) {
 		return
 	}
 	k, scheme := c.about(p, asked.Epoch, c.config.Ledger.RulesFor(asked.Epoch)), c.committedScheme()
-	if scheme == nil || link.schemes.digests[asked.Scheme.Slot] != scheme.Digest ||
+	if scheme == nil || part == nil && link.schemes.digests[asked.Scheme.Slot] != scheme.Digest ||
 		link.frames.digests[asked.Frame.Slot] != k.frame.digest || link.vocabularies[asked.Vocabulary] != k.vocabulary {
 		return
 	}
 	q := sumsQuestion(scheme, asked.Sums)
-	q.Epoch, q.WantEarlier, q.into, q.due = asked.Epoch, true, k, asked.Due(c.settings)
+	q.Epoch, q.WantEarlier, q.into, q.due, q.part = asked.Epoch, true, k, asked.Due(c.settings), part
 	p.setDeadline(q, 0, now)
 	link.asked = append(link.asked, q)
 }

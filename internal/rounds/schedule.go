@@ -138,7 +138,12 @@ func (c *Coordinator) publishBy(j *job) time.Time {
 func (c *Coordinator) members(j *job) []*peer {
 	a := j.attempt
 	behind := func(p *peer) bool { return !j.takes(p) || !p.available(j.epoch, c.now) || p.lags(c.now) }
-	if a == nil {
+	switch {
+	case c.isUnderstudy && a != nil:
+		return a.peers
+	case c.isUnderstudy:
+		return c.where(func(p *peer) bool { return !behind(p) && !p.needsLink() })
+	case a == nil:
 		stillLags := func(p *peer) bool { return j.prepares && slices.Contains(c.state.Absent, p.ID) && p.lags(c.now) }
 		available := c.where(func(p *peer) bool { return j.takes(p) && p.available(j.epoch, c.now) && !stillLags(p) })
 		prompt := slices.DeleteFunc(slices.Clone(available), behind)

@@ -177,6 +177,21 @@ func (r *Responder) afterTouches(t *Task, isAtCut bool, answer func() []byte) []
 	return m.Encode()
 }
 
+// sinceAsked returns the message that answers a task, but with all touches that the hub had not heard when it made the task's part. It is nil if that declines.
+func (ts *touches) sinceAsked(t *Task, answer []byte) []byte {
+	if answer = message.AfterTouches(answer); answer == nil {
+		return nil
+	}
+	var unheard entries.Set
+	for text, touch := range ts.all {
+		if touch.message > t.Heard() {
+			unheard = append(unheard, text)
+		}
+	}
+	slices.Sort(unheard)
+	return message.Touches{Update: message.NewQuickUpdate(nil, unheard), Then: answer}.Encode()
+}
+
 // isStale reports whether a question left the hub before that had heard of the last rewind.
 func (ts *touches) isStale(q *message.Question) bool {
 	return q.Parts != nil && q.Parts.Heard < ts.rewoundAt

@@ -57,19 +57,43 @@ func (u *Understudy) Study(copies map[string][]byte) {
 			c.TakeCopy(p.ID, data, c.now)
 		}
 	}
-	if j := c.regular; j != nil { // Nothing that fewer cloudlets have taught it binds the rest.
-		j.abandon()
-		c.regular = &job{epoch: j.epoch, learns: j.learns, outset: j.outset}
-	}
-	// A turn that leaves the stand-ins nothing to do has got as far as the copies allow.
+	u.forgetUnsent()
+	u.startAgain()
 	for turns := 0; !u.hasFailed && turns < mostStudyTurns; turns++ {
 		c.again()
 		if _, err := c.Advance(c.now); err != nil {
 			u.hasFailed = true
 		}
-		if c.Outbox(c.now); c.wake.IsZero() || c.wake.After(c.now) {
+		if c.Outbox(c.now); !c.wake.IsZero() && !c.wake.After(c.now) { // The stand-ins have answered.
+			continue
+		}
+		// If it waits for a few whose copies do not suffice, the others' later answers can be ready all the same.
+		a := c.regular.attempt
+		if a == nil {
 			return
 		}
+		awaited := slices.DeleteFunc(slices.Clone(a.peers), func(p *peer) bool { return !p.needsLink() })
+		if a.done || len(awaited) == 0 || 2*len(awaited) > len(a.peers) {
+			return
+		}
+		u.startAgain()
+	}
+}
+
+// forgetUnsent drops the questions to busy cloudlets, which more copies may make needless.
+func (u *Understudy) forgetUnsent() {
+	for _, p := range u.c.peers {
+		if p.link != nil && p.link.standIn == nil {
+			p.link.asked = nil
+		}
+	}
+}
+
+// startAgain keeps every answer, but nothing that some of the cloudlets have taught the job.
+func (u *Understudy) startAgain() {
+	if j := u.c.regular; j != nil {
+		j.abandon()
+		u.c.regular = &job{epoch: j.epoch, learns: j.learns, outset: j.outset}
 	}
 }
 
@@ -93,7 +117,8 @@ func (u *Understudy) TakeOver(config Config, now time.Time) *Coordinator {
 	for _, member := range config.Fleet {
 		c.byID[member.ID].Member = member
 	}
-	// Nobody could be asked until now.
+	u.forgetUnsent()
+	// No stand-in could ask its cloudlet until now.
 	waited := max(now.Sub(c.now), 0)
 	c.eachQuestion(func(q *question) {
 		for _, t := range []*time.Time{&q.sent, &q.lagsAt, &q.deadline} {

@@ -308,4 +308,7 @@ func (r *Ranker) send() {
 			go conn.Close() // its end arrives as an event
 		}
 	}
+	for _, id := range r.coordinator.Urgent() {
+		r.links.Listener.CallFirst(id)
+	}
 }

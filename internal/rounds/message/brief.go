@@ -18,6 +18,8 @@ type Brief struct {
 	// Before is as in a Codec.
 	Before   *bounds.Summary
 	Censuses tally.Censuses
+	// Part has the Events of the tally.Part that the question is under, if any.
+	Part []int
 }
 
 // earlierCuts stands for a question whose answer has only the cuts before the epoch's own.
@@ -32,6 +34,12 @@ func (b Brief) Encode() []byte {
 	w.Len(len(b.Cuts.Earlier))
 	encodeCuts(&w, earlierCuts(b.Hello.Resumed), &Answer{Cuts: b.Cuts})
 	b.Censuses.Write(&w)
+	w.Len(len(b.Part))
+	before := 0
+	for _, event := range b.Part {
+		w.Len(event - before)
+		before = event
+	}
 	if b.Before != nil {
 		var bits wire.BitWriter
 		encodeSummary(&bits, b.Before, nil)
@@ -48,7 +56,13 @@ func DecodeBrief(data []byte) (b Brief, err error) {
 	}
 	var earlier Answer
 	Codec{Window: int(r.UintUpTo(uint64(len(data))))}.decodeCuts(r, earlierCuts(b.Hello.Resumed), &earlier)
-	if b.Cuts, b.Censuses = earlier.Cuts, tally.ReadCensuses(r); r.More() {
+	b.Cuts, b.Censuses = earlier.Cuts, tally.ReadCensuses(r)
+	event := 0
+	for range r.Len() {
+		event += readInt(r)
+		b.Part = append(b.Part, event)
+	}
+	if r.More() {
 		bits := wire.NewBitReader(r.Bytes())
 		b.Before = decodeSummary(bits, nil)
 		err = bits.End()

@@ -73,6 +73,15 @@ const touchesStart = "\x00\x00"
 // IsTouches tells Touches from a cloudlet's other messages.
 func IsTouches(data []byte) bool { return len(data) >= 2 && string(data[:2]) == touchesStart }
 
+// AfterTouches returns the Then of Touches, which may be nil, and any other message as it is.
+func AfterTouches(data []byte) []byte {
+	if !IsTouches(data) {
+		return data
+	}
+	t, _ := DecodeTouches(data) // A broken one has none.
+	return t.Then
+}
+
 // Encode returns touchesStart, a byte of flags, and the fields in order.
 func (t Touches) Encode() []byte {
 	w := wire.Writer(touchesStart)
