@@ -3,6 +3,7 @@ package rounds
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -55,12 +56,17 @@ func (c *Coordinator) partsInHaste(p *peer, q *question, now time.Time) {
 	bytes, left := uint64(change.added)/codedShare, max(c.settings.End(q.Epoch).Sub(now), 0)
 	// Each vote may bring new touches. That is worth the risk only if the update has no room beside the rest of an epoch.
 	isCheaper := max(link.window, tally.EarlySize(q.into.cuts))*usualTouchCost < bytes
-	isLate := isCheaper && p.crossing(int(bytes)) > left+patience // Parts take a round trip more, and bytes of their own.
+	trip := cmp.Or(max(p.roundTrip(), p.pace().RoundTrip), lagAfter)
+	takes := p.crossing(int(bytes)) + trip*windowsOf(int(bytes))
+	isLate := isCheaper && takes > left+patience // Parts take a round trip more, and bytes of their own.
 	isDear := isCheaper && bytes > uint64(p.Budget/3) || bytes > uint64(p.Budget*2/3)
 	if isLate || isDear || c.config.Parts != nil && !link.parts.haveBegun {
 		c.setParts(p, isLate || isDear, uint64(entries.Added(nil, scheme.Entries))/codedShare)
 	}
 }
+
+// windowsOf returns how many more round trips a long message takes, since it leaves in windows that double with each.
+func windowsOf(bytes int) time.Duration { return time.Duration(bits.Len(uint(bytes / firstWindow))) }
 
 // setParts is given the bytes of a whole scheme, which no update of the touches need exceed.
 func (c *Coordinator) setParts(p *peer, wanted bool, whole uint64) {

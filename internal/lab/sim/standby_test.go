@@ -99,3 +99,48 @@ func TestASuccessorThatHasRankedWithoutSomeCopiesWaitsForTheirCloudlets(t *testi
 		}
 	}
 }
+
+// failoverOnParts has p2 on parts since a surge, and the leader die at the third cut. p2's last report is for the given one of the catalog's.
+func failoverOnParts(t *testing.T, last int) Scenario {
+	s := largeCatalog(t, 3)
+	surge(&s, epoch+time.Minute, 700)
+	late := s.Reports[last]
+	late.ID, late.Producer, late.Received = "last", "p2", s.Reports[len(s.Reports)-1].Received
+	s.Reports = append(s.Reports, late)
+	first, _ := s.span()
+	s.Fleet.Producers[2].RTTMs = 1500
+	s.Standby, s.Failovers = true, []time.Time{s.Rules.Settings.End(first + 2)}
+	return s
+}
+
+// The others have no copies, and answer after two round trips. p2's hello would come later.
+func TestANewLeaderUsesAPushThatWasMadeUnderAPart(t *testing.T) {
+	t.Parallel()
+	s := failoverOnParts(t, 0)
+	result := mustRun(t, s)
+	if ranked := inEpoch(s, result, 2)[0]; !ranked.Complete || delay(ranked) > 2500*time.Millisecond || result.Parts == 0 {
+		t.Errorf("it took %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
+	}
+}
+
+// Run holds the ranking to the centralized computation.
+func TestANewLeaderAsksAgainIfACopysPartLackedAnEvent(t *testing.T) {
+	t.Parallel()
+	s := failoverOnParts(t, 4*600)
+	if ranked := inEpoch(s, mustRun(t, s), 2)[0]; !ranked.Complete {
+		t.Errorf("it lacks %v after %v: %s", ranked.Missing, delay(ranked), ranked.Effort.Timeline())
+	}
+}
+
+// Flat scores need a pull. That takes one round trip after the hellos, as it does with whole schemes.
+func TestANewLeaderPullsUnderThePartOfACopy(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Flat, 5)
+	s.Standby, s.AllBusy, s.Parting = true, true, 1
+	s.FailOverAtCuts(0)
+	result := mustRun(t, s)
+	for n := range int64(5) {
+		ranked := inEpoch(s, result, n)[0]
+		t.Errorf("it took %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
+	}
+}
