@@ -144,9 +144,6 @@ func (c *Coordinator) takeCopy(p *peer, briefings map[string][]byte, data []byte
 	if part != nil {
 		p.heldParts[asked.Scheme.Slot] = heldSet{part.Entries, part.Digest}
 	}
-	if part != nil && !q.isVoid {
-		q.into.part = cutPart{q.under.Digest, part}
-	}
 	p.link.inherits, p.copied, p.trips = true, &b.Hello, [2]time.Duration{}
 	return nil
 }

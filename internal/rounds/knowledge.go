@@ -40,8 +40,6 @@ type knowledge struct {
 	samples  map[sampleKey][]tally.Drawn
 	partials map[entries.Digest]*bounds.Partial
 	moved    map[entries.Digest]*message.Moved
-	// part is zero but after a copy of a push under one, which has shown that it has every event that the votes touch.
-	part cutPart
 	// requestsCost is about how many bytes the link has carried for rankings on demand.
 	requestsCost int
 	// whole is nil unless the hub holds all of the votes. fetched is the same, if only rankings on demand may use them.

@@ -71,9 +71,7 @@ func (ps *parts) of(whole *tally.Scheme) *tally.Part {
 // placePart is placeSets for the scheme of a question that gets a part of it.
 func (o *outbox) placePart(link *session, q *question, by *sharedRules) {
 	ps := &link.parts
-	if q.by = by; ps.areSent {
-		q.part = ps.of(q.under)
-	}
+	q.part, q.by = ps.of(q.under), by
 	bring := func() message.Placed { return o.bringPart(link, q.part) }
 	switch {
 	case q.Track == 0:
@@ -82,20 +80,6 @@ func (o *outbox) placePart(link *session, q *question, by *sharedRules) {
 	case link.tracks[q.Track-1] != q.part.Digest:
 		q.Scheme, link.tracks[q.Track-1] = bring(), q.part.Digest
 	}
-}
-
-// copiedPartFor returns the part that a new leader can put a question under without hearing any touches, or nil.
-// Notes and scopes need parts of their own.
-func (p *peer) copiedPartFor(q *question) *tally.Part {
-	link, copied := p.link, q.into.part
-	if copied.Part == nil || q.under == nil || q.under.Digest != copied.of || q.Track != 0 || link.standIn != nil || link.parts.haveBegun {
-		return nil
-	}
-	if len(link.lacks) > 0 || p.mark.LastStep != link.noted.Step || !slices.Contains(link.schemes.digests[:], copied.Digest) {
-		return nil
-	}
-	link.parts.held = &p.heldParts
-	return copied.Part
 }
 
 // bringPart is shortest for a part. No other cloudlet needs its update, so it stays out of the outbox's caches.

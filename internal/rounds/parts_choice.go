@@ -45,9 +45,6 @@ func (c *Coordinator) chooseParts(p *peer) {
 
 // partsInHaste comes before each question. It turns to parts if the update of a whole scheme would not arrive in time for the ranking, or fit the budget.
 func (c *Coordinator) partsInHaste(p *peer, q *question, now time.Time) {
-	if q.part = p.copiedPartFor(q); q.part != nil {
-		return
-	}
 	link, scheme := p.link, cmp.Or(q.under, c.committedScheme())
 	if link.standIn != nil || link.parts.areSent || !link.mayGetParts() || scheme == nil || slices.Contains(link.schemes.digests[:], scheme.Digest) {
 		return

@@ -25,9 +25,6 @@ func (o *outbox) withScopes(p *peer, q *question) {
 	if link.standIn != nil { // It finds those that it needs.
 		return
 	}
-	if isCopiedPart := q.part != nil && !link.parts.areSent; isCopiedPart { // It has just counted under that.
-		return
-	}
 	own, ownDigest := q.schemeAsSent(link, q.under.Entries, q.under.Digest)
 	sets, digests := []entries.Set{own}, []entries.Digest{ownDigest}
 	position := func(set entries.Set, digest entries.Digest) int {

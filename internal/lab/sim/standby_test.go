@@ -131,16 +131,3 @@ func TestANewLeaderAsksAgainIfACopysPartLackedAnEvent(t *testing.T) {
 		t.Errorf("it lacks %v after %v: %s", ranked.Missing, delay(ranked), ranked.Effort.Timeline())
 	}
 }
-
-// Flat scores need a pull. That takes one round trip after the hellos, as it does with whole schemes.
-func TestANewLeaderPullsUnderThePartOfACopy(t *testing.T) {
-	t.Parallel()
-	s := generated(t, generate.Flat, 5)
-	s.Standby, s.AllBusy, s.Parting = true, true, 1
-	s.FailOverAtCuts(0)
-	result := mustRun(t, s)
-	for n := range int64(5) {
-		ranked := inEpoch(s, result, n)[0]
-		t.Errorf("it took %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
-	}
-}
