@@ -103,7 +103,7 @@ func TestASuccessorThatHasRankedWithoutSomeCopiesWaitsForTheirCloudlets(t *testi
 // failoverOnParts has p2 on parts since a surge, and the leader die at the third cut. p2's last report is for the given one of the catalog's.
 func failoverOnParts(t *testing.T, last int) Scenario {
 	s := largeCatalog(t, 3)
-	surge(&s, epoch+time.Minute, 700)
+	surge(&s, epoch+time.Minute, 600)
 	late := s.Reports[last]
 	late.ID, late.Producer, late.Received = "last", "p2", s.Reports[len(s.Reports)-1].Received
 	s.Reports = append(s.Reports, late)
