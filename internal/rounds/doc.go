@@ -31,6 +31,7 @@
 // lesson.go keeps what a step has learnt when a cloudlet leaves, and outrun.go lets a revision end among short epochs.
 // A quiet cloudlet (quiet.go) sends its votes, and a stand-in within the Coordinator (standin.go) answers for it.
 // A busy one may get only the parts of the catalog (parts.go) that its votes touch (touches.go).
+// brief.go tells a successor what it needs to read the cloudlets' copies, and understudy.go has it rank during its election.
 // scopes.go and census.go are the two sides of closings, and moves.go, notes.go and book.go those of moves.
 //
 // A cloudlet's answer serves only the epoch, rules and catalog that the question named. Silence proves nothing.
@@ -101,7 +102,7 @@
 // two thirds of the budget. If the cloudlet has few votes, a third is enough, or coming too late for the ranking. It gets the
 // whole catalog in any other case, and if its touches take more bytes than that.
 //
-// A new leader cannot use a push that was made under a part, so it waits up to three more round trips for that cloudlet. A surge
+// A new leader that must ask such a cloudlet anything waits up to three more round trips, since it has none of its touches. A surge
 // that names much of a large catalog needs much of it, and on a small budget the cloudlet is missing until that has come.
 //
 // # Outages

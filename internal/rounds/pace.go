@@ -33,6 +33,9 @@ const longestTrip = time.Minute
 // firstWindow is the least that a link sends before it waits for an acknowledgement.
 const firstWindow = 4500
 
+// windowsOf returns how many more round trips a long message takes, since it leaves in windows that double with each.
+func windowsOf(bytes int) time.Duration { return time.Duration(bits.Len(uint(bytes / firstWindow))) }
+
 // paces is what the Coordinator keeps of them.
 type paces struct {
 	followedAt time.Time
@@ -93,8 +96,8 @@ func (c *Coordinator) putOff(p *peer, q *question) {
 	}
 	// A slow link is not overdue. But it lags unless most are as slow, so a few hold up nobody.
 	trip, crossing := min(pace.RoundTrip, longestTrip), p.crossing(q.replyBytes)
-	if trip > lagAfter { // a long answer leaves in windows that double with each round trip
-		crossing += trip * time.Duration(bits.Len(uint(q.replyBytes/firstWindow)))
+	if trip > lagAfter {
+		crossing += trip * windowsOf(q.replyBytes)
 	}
 	q.deadline = later(q.deadline, start.Add(2*trip+lagAfter+2*crossing))
 	soonest := later(q.due.Add(trip/2), q.sent.Add(trip))

@@ -3,7 +3,6 @@ package rounds
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -61,9 +60,6 @@ func (c *Coordinator) partsInHaste(p *peer, q *question, now time.Time) {
 		c.setParts(p, isLate || isDear, uint64(entries.Added(nil, scheme.Entries))/codedShare)
 	}
 }
-
-// windowsOf returns how many more round trips a long message takes, since it leaves in windows that double with each.
-func windowsOf(bytes int) time.Duration { return time.Duration(bits.Len(uint(bytes / firstWindow))) }
 
 // setParts is given the bytes of a whole scheme, which no update of the touches need exceed.
 func (c *Coordinator) setParts(p *peer, wanted bool, whole uint64) {
