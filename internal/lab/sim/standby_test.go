@@ -108,7 +108,6 @@ func failoverOnParts(t *testing.T, last int) Scenario {
 	late.ID, late.Producer, late.Received = "last", "p2", s.Reports[len(s.Reports)-1].Received
 	s.Reports = append(s.Reports, late)
 	first, _ := s.span()
-	s.Fleet.Producers[2].RTTMs = 1500
 	s.Standby, s.Failovers = true, []time.Time{s.Rules.Settings.End(first + 2)}
 	return s
 }
@@ -117,6 +116,7 @@ func failoverOnParts(t *testing.T, last int) Scenario {
 func TestANewLeaderUsesAPushThatWasMadeUnderAPart(t *testing.T) {
 	t.Parallel()
 	s := failoverOnParts(t, 0)
+	s.Fleet.Producers[2].RTTMs = 1500
 	result := mustRun(t, s)
 	if ranked := inEpoch(s, result, 2)[0]; !ranked.Complete || delay(ranked) > 2500*time.Millisecond || result.Parts == 0 {
 		t.Errorf("it took %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
