@@ -115,7 +115,11 @@ func (s *Steward) link(cloudlet string) *link {
 
 // Word returns what a cloudlet has last said on its newest link. That is zero if it has said nothing.
 func (s *Steward) Word(cloudlet string) Word {
-	l := s.link(cloudlet)
+	return s.link(cloudlet).lastWord()
+}
+
+// lastWord takes a nil link.
+func (l *link) lastWord() Word {
 	if l == nil {
 		return Word{}
 	}
@@ -149,7 +153,8 @@ func (s *Steward) Run(ctx context.Context) {
 	for gap := min(s.ledger.FirstRules().Settings.Epoch()/4, time.Second); sleep.Tick(ctx, gap); {
 		mayFollow := sync.OnceValue(s.follow.Allow)
 		for _, m := range s.ledger.Fleet() {
-			if l, word := s.link(m.ID), s.Word(m.ID); !word.At.IsZero() && l.key == m.PublicKey && !m.Revoked {
+			l := s.link(m.ID)
+			if word := l.lastWord(); !word.At.IsZero() && l.key == m.PublicKey && !m.Revoked {
 				s.attend(ctx, m, l, word.Report, mayFollow)
 			}
 		}
@@ -166,12 +171,13 @@ func (s *Steward) attend(ctx context.Context, m ledger.Member, l *link, has heal
 	if lostInARestore := has.Settings > max(due.Serial, firstSerial) && has.Settings < s.ledger.RebornAt().UnixMilli(); lostInARestore && l.mayAsk(has.Settings) {
 		go s.recall(ctx, m, l)
 	}
-	word := ledger.Settlement{Cloudlet: m.ID, PublicKey: l.key, Serial: has.Settings, At: s.now().UTC(), Pinned: l.pinnedUnlike(m.Pinned())}
+	word := ledger.Settlement{Cloudlet: m.ID, PublicKey: l.key, Serial: has.Settings, Pinned: l.pinnedUnlike(m.Pinned())}
 	isFar := has.Site != nil && (m.Site == nil || m.Site.Distance(*has.Site) > farM)
 	if due.Site != nil || isFar && mayFollow() {
 		word.Site = has.Site
 	}
 	if due.Pending || word.Site != nil || word.Pinned != nil {
+		word.At = s.now().UTC()
 		if err := s.ledger.Settle(word); err != nil {
 			slog.Warn("cannot record a cloudlet's new settings or site", "cloudlet", m.ID, "error", err)
 		}
