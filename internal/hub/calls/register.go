@@ -205,12 +205,16 @@ func digestOf(e *call.Entry) uint64 {
 		w.Text(d.ID + string(d.State))
 		w.Uint(d.Key)
 	}
+	sum := xxhash.New()
 	for _, d := range e.Deliveries {
 		for i := range d.Calls {
 			d.Calls[i].Write(&w)
+			_, _ = sum.Write(w) // It cannot fail.
+			w = w[:0]
 		}
 	}
-	return xxhash.Sum64(w)
+	_, _ = sum.Write(w)
+	return sum.Sum64()
 }
 
 // Close closes the store, once Follow has returned. Later readers get ErrBehind.

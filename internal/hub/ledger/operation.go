@@ -121,6 +121,9 @@ func (o operationMemory) withoutEnded(e *call.Entry) *call.Entry {
 		return slices.ContainsFunc(o.began, func(b keptFact[*beganFact]) bool { _, found := slices.BinarySearch(b.Fact.Closed, key); return found })
 	}
 	kept := *homeward.WithoutEndedDrills(e, o.list, o.isFollowedBy)
+	if len(o.began) == 0 {
+		return &kept
+	}
 	kept.Quotes = slices.DeleteFunc(slices.Clone(kept.Quotes), func(q *call.Quote) bool { return wasClosed(q.Key) })
 	kept.Deliveries = slices.Clone(kept.Deliveries)
 	for i, d := range kept.Deliveries { // A message that stands for others stays, since those may be new.

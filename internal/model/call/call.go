@@ -137,7 +137,8 @@ func ShortIDOf(id string) ShortID {
 
 // KeyOf returns the Key of the message with an origin.
 func KeyOf(origin report.OriginID) uint64 {
-	var w wire.Writer
+	const usualBytes = 64
+	w := make(wire.Writer, 0, usualBytes)
 	origin.Write(&w)
 	return digest(w)
 }
