@@ -58,25 +58,25 @@ var (
 )
 
 func (m *Matcher) kindClue(event int32, f *feature.Features) clue {
-	e := &m.events[event]
+	e := m.kinds[event]
 	switch {
 	case m.passesOver(event, f):
 		return against
-	case f.Kind == 0 && e.Kind == 0 && (e.Kinds.Has(0) || f.PhotoOnly || f.Tagged && len(e.Names) == 0):
+	case f.Kind == 0 && e.main == 0 && (e.all.Has(0) || f.PhotoOnly || f.Tagged && len(m.events[event].Names) == 0):
 		return clue{}
-	case f.Kind == 0 && (e.Kinds.Has(0) || f.PhotoOnly):
+	case f.Kind == 0 && (e.all.Has(0) || f.PhotoOnly):
 		return unreadKind
 	case f.Kind == 0 && f.Stance == feature.Aside:
 		return chatter
-	case f.Kind == 0 && e.Kind == 0:
+	case f.Kind == 0 && e.main == 0:
 		return clue{grounds: chatter.grounds}
 	case f.Kind == 0:
 		return noKind
-	case f.Kind == e.Kind:
+	case f.Kind == e.main:
 		return clue{}
-	case e.Kinds.Has(f.Kind):
+	case e.all.Has(f.Kind):
 		return otherKind
-	case m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
+	case e.admits.Has(f.Kind) || e.main != 0 && f.Kinds.Has(e.main):
 		return relatedKind
 	case f.Guessed:
 		return guessedKind

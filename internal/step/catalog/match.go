@@ -17,8 +17,8 @@ type Matcher struct {
 	// events are those of the view and then their parts, and shown gives the index in the view of each.
 	events []ViewEvent
 	shown  []int
-	// admits holds, for each event, every kind that may be compatible with it.
-	admits []feature.KindSet
+	// kinds repeats each event's. Most of a name's bearers are ruled out by those, and a region's events do not fit in a cache.
+	kinds []kindsOf
 	// public holds the kinds whose Public is true, and spreading those whose Spreads is.
 	public, spreading feature.KindSet
 	// wide is true for each event that covers ground.
@@ -49,6 +49,12 @@ type Matcher struct {
 	// These are set only in a copy that matches one report. It passes over the entries of the closings in spared, or those after lastID.
 	spared []Held
 	lastID ID
+}
+
+type kindsOf struct {
+	main feature.Kind
+	// all are the event's Kinds, and admits every kind that may be compatible with it.
+	all, admits feature.KindSet
 }
 
 // bearer is an event that goes by a name.
@@ -106,7 +112,8 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 
 func (m *Matcher) indexPlaces(kinds *Kinds) {
 	for i, e := range m.events {
-		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, CoversGround(e.Shape, m.sceneM))
+		m.kinds = append(m.kinds, kindsOf{e.Kind, e.Kinds, e.Kinds | kinds.Related(e.Kind)})
+		m.wide = append(m.wide, CoversGround(e.Shape, m.sceneM))
 		if e.Reach.NearKm > 0 {
 			m.talkedOf[e.Kind] = append(m.talkedOf[e.Kind], int32(i))
 		}

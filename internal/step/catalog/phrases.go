@@ -149,5 +149,5 @@ func (m *Matcher) givesOnlyTown(event int32, f *feature.Features, phrase int) bo
 	ownPlace := func(p *feature.Phrase) bool {
 		return p != f.Phrases[phrase] && (p.Address || m.facilities.IsLandmark(p))
 	}
-	return f.Kind != 0 && m.admits[event].Has(f.Kind) && (m.spreading.Has(f.Kind) || !slices.ContainsFunc(f.Phrases, ownPlace))
+	return f.Kind != 0 && m.kinds[event].admits.Has(f.Kind) && (m.spreading.Has(f.Kind) || !slices.ContainsFunc(f.Phrases, ownPlace))
 }

@@ -174,7 +174,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 
 // roughlySuits reports whether f's kind is the event's, or goes with it and is a public work's.
 func (m *Matcher) roughlySuits(event int32, f *feature.Features) bool {
-	return m.events[event].Kinds.Has(f.Kind) || f.Source == feature.Pin && m.admits[event].Has(f.Kind) && m.public.Has(f.Kind)
+	return m.events[event].Kinds.Has(f.Kind) || f.Source == feature.Pin && m.kinds[event].admits.Has(f.Kind) && m.public.Has(f.Kind)
 }
 
 // talkOfTown returns the event that nearly all reports of f's kind at its cloudlet
