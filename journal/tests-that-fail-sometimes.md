@@ -92,3 +92,35 @@ A second reader objected that the test had already waited past a later learning.
 The test now saves the 20 in one batch, so that no learning sees only some, and waits two more rankings. Its limits and reports are the same.
 
 A third reader found that form less strict, since it no longer meets the stale weight, which may be the product's fault. So that is an open bug, `crowd-keeps-a-light-weight`. Its marked test has the old reports, wait and limit, and showed it in 9 of 80 runs. A form that always learnt the event from three reports did not show the bug in 40 runs.
+
+## An image that lost more than rankings
+
+`TestHubs`, "a lone hub put back from an image gives no revision twice", waited in vain in CI for a lost epoch to be ranked again. The failure showed only the log's last 5,000 bytes, which were routine. A failed test now prints the log without its runs of routine rankings.
+
+With 24 at once on a starved machine, 12 of 144 runs failed, in two ways.
+
+- **The hub had begun a new incarnation.** Its cloudlets had linked late, so its first rankings were partial. Their revisions came after the image, and announced the event as `late`. The cloudlets remembered that, so the hub rightly declared a restore, whose lost epochs stay 404. The test's premise, that only rankings are lost, did not hold. CI's log fits this: it ends with prompt rankings and no backlog.
+- **The missed epochs came too slowly,** where a step took half a second of a 1 s epoch. In one log the first came after 20 s. That is not traced, and it is not changed.
+
+The test now takes its image once every epoch has a complete ranking. With both cloudlets paused for 8 s on purpose, the old order gave a restore in 12 runs of 12, and the new one in none of 12.
+
+## Every test of processes, repeated
+
+They ran in a loop on 12 cores that other work shared, at a load of 60 to 500.
+
+| Test | Cause | Whose fault | Fix |
+|---|---|---|---|
+| Decisions that only one hub still has | [A parted hub exited on a step](bugs/bug-parted-hub-exits-on-a-step.md) | The product's | It gives way |
+| Six, with "address already in use" | [Two cursors of ports](bugs/bug-two-cursors-share-ports.md) | The product's | One cursor |
+| A retired cloudlet's possible pleas, twice | Its 80 texts were saved so slowly that all travelled | The test's | One batch |
+| Earlier reporters and a carrier | The event left a window of 4 s before the test looked at the latest ranking | The test's | It looks at every ranking. So do three tests of bundles, and four of incidents begin once the cluster ranks |
+| A flood across an edge, in process | Twelve packages' property tests drew a new seed each run. One draw in 3,000 parts the flood, wherever the edge is | Both | A test requires the fixed seed of every package. That draw is the open bug `even-flood-parts` |
+
+These failed only at a load of over 250, and are as they were:
+
+| Test | What ran out |
+|---|---|
+| Three upgrades of `test/hubs`, and the torture with an upgrade | A minute, or two. A patch takes 6 to 8 CPU-seconds on one core, over half of it in lining the programs up |
+| Sixty-four commanders; an event's reports in pages | The client's 20 s; the hub's wait for a cloudlet's page |
+| Districts under faults | Its only token was made but not answered in 2 s, so no ban was tried |
+| A drill is purged, once | A file still held the drill after a minute, with the hub 12 s behind. Not traced. The test now names the file |
