@@ -3,7 +3,9 @@ package rounds
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
 )
 
@@ -15,7 +17,8 @@ type Holders struct {
 
 // Likely returns the events that the next ranking may hold, the likeliest first: half as many again as
 // it has places. It does so once in each epoch, between learning and the cut, unless the cloudlets
-// will not hear of the catalog before the ranking. Their IDs may yet change. Call it after Advance.
+// will not hear of the catalog before the ranking. Their IDs may yet change. Call it after Outbox.
+// The quiet cloudlets that hold any which the board lacks are then told their reports' events.
 func (c *Coordinator) Likely() (events []catalog.ID) {
 	if c.regular == nil || c.regular.learns || c.regular.attempt == nil || c.regular.epoch <= c.foreseen {
 		return nil
@@ -26,10 +29,30 @@ func (c *Coordinator) Likely() (events []catalog.ID) {
 	}
 	c.foreseen = a.in.Epoch
 	likely := heaviest(len(a.scheme.Events), func(event int) uint64 { return a.expected.Scores[event] })
-	for _, event := range likely[:min(len(likely), a.in.Rules.Settings.K*3/2)] {
+	likely = likely[:min(len(likely), a.in.Rules.Settings.K*3/2)]
+	for _, event := range likely {
 		events = append(events, a.scheme.Events[event].ID)
 	}
+	if c.settings.End(a.in.Epoch).Sub(c.now) >= leastLabelsLead {
+		c.labelEntrants(a, likely)
+	}
 	return events
+}
+
+// leastLabelsLead leaves the time to list and fetch a photo before the cut.
+const leastLabelsLead = 5 * time.Second
+
+func (c *Coordinator) labelEntrants(a *attempt, likely []int) {
+	board := cmp.Or(c.config.Ledger.Latest(), &ranking.Ranking{}).Events
+	entrants := slices.DeleteFunc(likely, func(event int) bool {
+		return slices.ContainsFunc(board, func(e ranking.Event) bool { return e.ID == a.scheme.Events[event].ID.String() })
+	})
+	for _, p := range a.peers {
+		if p.link != nil && p.link.standIn != nil && p.link.standIn.labelAhead(a.scheme, entrants) {
+			c.standIns.markDue(p.link.standIn)
+			c.wake = c.now
+		}
+	}
 }
 
 func (a *attempt) holdersOf(event catalog.ID, share func(i int) uint64) Holders {

@@ -18,7 +18,7 @@ type results struct {
 	unsent message.Results
 	// most is the standing fetch's limit, as the cloudlet has it.
 	most uint64
-	// count is the last that was sent, and members are its own.
+	// count names that of the last ranking that was labelled, and members are those of the last that was sent.
 	count   message.Count
 	members message.Members
 
@@ -56,20 +56,39 @@ func (s *standIn) label(u unlabelled) bool {
 	if s.responder.closed.receive(u.Task) != nil || !s.log.hasVotes(u.Reader, span) || !s.hasCensuses(u.Task, u.cuts, true) {
 		return false
 	}
-	window, members := u.Closed(s.log.window(u.Reader, u.cuts)), message.Members{}
+	window := u.Closed(s.log.window(u.Reader, u.cuts))
 	s.count = message.Count{Epoch: u.Epoch, Scheme: u.Under.Digest, Span: span}
 	if hasAll := len(u.Censuses) == len(u.Under.Needs(u.cuts)); hasAll && span.Len() > 0 { // The cloudlet knows of an empty window.
-		shown := window.Shown(nil)
-		for m := range window.EachMember(u.Under) {
-			members[shown.For(m.Seq)] = u.Under.Events[m.Event].ID
-		}
-		s.count.Changed, s.members = members.ChangesFrom(s.members, span), members
-		s.unsent.Counts = append(s.unsent.Counts, s.count)
+		s.addCount(u.Task, window)
 	}
 	if u.isLatest && s.standing != nil {
 		s.followExcerpt(u.Task, window)
 	}
 	return true
+}
+
+// addCount adds that of a window to the results.
+func (s *standIn) addCount(t *Task, window *tally.Window) {
+	span, shown, members := replica.SpanOf(window.Cuts, tally.Final), window.Shown(nil), message.Members{}
+	for m := range window.EachMember(t.Under) {
+		members[shown.For(m.Seq)] = t.Under.Events[m.Event].ID
+	}
+	s.unsent.Counts = append(s.unsent.Counts, message.Count{Epoch: t.Epoch, Scheme: t.Under.Digest, Span: span, Changed: members.ChangesFrom(s.members, span)})
+	s.members = members
+}
+
+// labelAhead adds the Count of the votes up to the learning cut, if any is of one of some events of a scheme, and reports whether it has.
+// The cloudlet then lists their photos before the ranking, as a busy one does.
+func (s *standIn) labelAhead(under *tally.Scheme, events []int) bool {
+	for _, w := range s.waiting {
+		isHeld := func(event int) bool { return w.prepared.sums.Events[event].Score > 0 }
+		if w.prepared != nil && w.Under == under && slices.ContainsFunc(events, isHeld) {
+			s.addCount(w.Task, w.prepared.window)
+			s.count = message.Count{} // The next ranking's is sent in any case.
+			return true
+		}
+	}
+	return false
 }
 
 // sendResults returns the message with the results so far, if there are any.
