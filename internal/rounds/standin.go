@@ -52,14 +52,8 @@ type standIn struct {
 // waiting is a question that has no answer yet.
 type waiting struct {
 	*Task
-	asked *question
-	// prepared is nil until the votes up to the learning cut have been counted.
-	prepared *prepared
-}
-
-type prepared struct {
-	window *tally.Window
-	sums   *tally.Sums
+	asked    *question
+	prepared bool
 }
 
 // errLacking ends a piece of work for which the logCopy has noted what it lacks.
@@ -241,13 +235,14 @@ func (s *standIn) window(t *Task, cuts ranking.Cuts, at tally.Moment) *tally.Win
 // prepare counts the votes up to the learning cut, while a question about sums waits for the epoch's own.
 func (s *standIn) prepare(w *waiting) {
 	early := s.log.cutFor(w.Task, tally.Early)
-	if w.Sums == nil || w.prepared != nil || early == nil || early.refusal != "" {
+	if w.Sums == nil || w.prepared || early == nil || early.refusal != "" {
 		return
 	}
 	cuts := early.cuts
 	cuts.Cut = cuts.LearnCut
 	if window := s.window(w.Task, cuts, tally.Final); window != nil {
-		w.prepared = &prepared{window, s.responder.count(w.Task, window)}
+		s.responder.count(w.Task, window)
+		w.prepared = true
 	}
 }
 

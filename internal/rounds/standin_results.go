@@ -7,6 +7,7 @@ import (
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/rounds/replica"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -59,7 +60,7 @@ func (s *standIn) label(u unlabelled) bool {
 	window := u.Closed(s.log.window(u.Reader, u.cuts))
 	s.count = message.Count{Epoch: u.Epoch, Scheme: u.Under.Digest, Span: span}
 	if hasAll := len(u.Censuses) == len(u.Under.Needs(u.cuts)); hasAll && span.Len() > 0 { // The cloudlet knows of an empty window.
-		s.addCount(u.Task, window)
+		s.addCount(s.count, membersOf(window, u.Under))
 	}
 	if u.isLatest && s.standing != nil {
 		s.followExcerpt(u.Task, window)
@@ -67,24 +68,30 @@ func (s *standIn) label(u unlabelled) bool {
 	return true
 }
 
-// addCount adds that of a window to the results.
-func (s *standIn) addCount(t *Task, window *tally.Window) {
-	span, shown, members := replica.SpanOf(window.Cuts, tally.Final), window.Shown(nil), message.Members{}
-	for m := range window.EachMember(t.Under) {
-		members[shown.For(m.Seq)] = t.Under.Events[m.Event].ID
+func membersOf(window *tally.Window, under *tally.Scheme) message.Members {
+	shown, members := window.Shown(nil), message.Members{}
+	for m := range window.EachMember(under) {
+		members[shown.For(m.Seq)] = under.Events[m.Event].ID
 	}
-	s.unsent.Counts = append(s.unsent.Counts, message.Count{Epoch: t.Epoch, Scheme: t.Under.Digest, Span: span, Changed: members.ChangesFrom(s.members, span)})
-	s.members = members
+	return members
 }
 
-// labelAhead adds the Count of the votes up to the learning cut, if any is of one of some events of a scheme, and reports whether it has.
-// The cloudlet then lists their photos before the ranking, as a busy one does.
-func (s *standIn) labelAhead(under *tally.Scheme, events []int) bool {
-	for _, w := range s.waiting {
-		isHeld := func(event int) bool { return w.prepared.sums.Events[event].Score > 0 }
-		if w.prepared != nil && w.Under == under && slices.ContainsFunc(events, isHeld) {
-			s.addCount(w.Task, w.prepared.window)
-			s.count = message.Count{} // The next ranking's is sent in any case.
+func (s *standIn) addCount(count message.Count, members message.Members) {
+	count.Changed, s.members = members.ChangesFrom(s.members, count.Span), members
+	s.unsent.Counts = append(s.unsent.Counts, count)
+}
+
+// labelAhead adds a guess at the next ranking's Count, if that has one of some events, and reports whether it has.
+// The cloudlet then lists their photos before the ranking, as a busy one does. A guess names no scheme, so it answers no question.
+func (s *standIn) labelAhead(epoch int64, under *tally.Scheme, events []catalog.ID) bool {
+	window := s.peer.heldSoFar(epoch)
+	if window == nil {
+		return false
+	}
+	members := membersOf(window, under)
+	for _, event := range members {
+		if slices.Contains(events, event) {
+			s.addCount(message.Count{Epoch: epoch, Span: replica.SpanOf(window.Cuts, tally.Final)}, members)
 			return true
 		}
 	}

@@ -36,7 +36,7 @@ type Ranked struct {
 	Check
 }
 
-// Count says which event each report of a window counts for, under a committed ranking's scheme.
+// Count says which event each report of a window counts for, under a committed ranking's scheme. A guess ahead of the ranking has no Scheme.
 type Count struct {
 	Epoch  int64
 	Scheme entries.Digest
