@@ -69,5 +69,7 @@ func (p *plan) awaitsLists(now time.Time, s *search, h *holder) bool {
 	if s.current && p.listedAt.After(since) {
 		since = p.listedAt
 	}
-	return h.stocked && h.through > 0 && isBehind && now.Sub(since) < stockWait
+	// The first of them may take seconds too, and only the board is in a hurry.
+	isEarly := s.current && s.photosOnly && now.Sub(p.rankedAt) < boardFirstFor
+	return h.stocked && h.through > 0 && isBehind && (isEarly || now.Sub(since) < stockWait)
 }

@@ -80,3 +80,20 @@ func TestHoldersAreNotAskedForPhotosWhileTheFleetsListsAreComing(t *testing.T) {
 		t.Errorf("%d holders were asked, and one has sent no list", search.photosAsked)
 	}
 }
+
+func TestARowWaitsLongerThanTheBoardForTheFirstList(t *testing.T) {
+	s := newSim(t, 1, uplinks(2, 512)...)
+	s.giveNew(0, 0, 1)
+	s.giveNew(1, 99, 1)
+	s.want(1, 0)
+	s.await(3*time.Second, 1, 0)
+	s.cut++
+	s.publishRows(2, 2)
+	board, row := s.plan.current[0], s.plan.current[1]
+	if s.run(boardFirstFor - simStep); board.photosAsked != 2 || row.photosAsked != 0 {
+		t.Errorf("at first the board asks %d holders, and the row %d", board.photosAsked, row.photosAsked)
+	}
+	if s.run(stockWait); row.photosAsked != 2 {
+		t.Errorf("in the end the row asks %d holders", row.photosAsked)
+	}
+}
