@@ -49,6 +49,8 @@
 //     Without the affirmation the cloudlet is missing, even if it has no reports. At the learning cut, a large fleet takes turns (turns.go).
 //   - After each ranking, the stand-in sends each report's event, what moves and closings need, and an excerpt of the catalog.
 //     The cloudlet keeps them.
+//   - After Learn, a cloudlet with votes of an event that may enter the ranking is sent a guess at its reports' events. So the
+//     hub can fetch that event's first photo before the cut.
 //   - When a revision or a closing needs an older part of the log, the cloudlet sends what the hub lacks of it.
 //
 // Photos and sample texts are found by those events. The excerpt serves the cloudlet's calls, and its own board while it is cut

@@ -139,6 +139,9 @@ func (c *cloudlet) receive(l *link, data []byte) {
 	if got.Results != nil && err == nil {
 		kept, err := c.responder.Keep(got.Results, c.disk)
 		for _, count := range kept.Counts {
+			if w.Labelled != nil {
+				w.Labelled(c.ID, count, w.now)
+			}
 			if count.Epoch > c.labelledIn {
 				c.labelledIn, w.traffic(count.Epoch).Labelled = count.Epoch, w.now.Sub(w.settings.End(count.Epoch))
 			}

@@ -66,6 +66,10 @@ type Scenario struct {
 	StandbyLoss float64
 	// Rehearsed, if set, is given each of the coordinator's rehearsals to run.
 	Rehearsed func(rehearse func() (*rounds.Proposal, error))
+	// Foresees has the coordinator asked for the likely events, as a hub's gallery does.
+	Foresees bool
+	// Labelled, if set, is told of each count that a quiet cloudlet is sent.
+	Labelled func(cloudlet string, count rounds.Count, at time.Time)
 	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
 	StopAt time.Time
 
@@ -187,6 +191,9 @@ func Run(s Scenario) (*Result, error) {
 	for _, p := range s.Fleet.Producers {
 		w.cloudlets[p.ID].dial()
 	}
+	if s.Foresees {
+		w.foresee()
+	}
 	for range s.HubCrashes {
 		w.after(w.upTo(w.calmFrom.Sub(w.now)), w.hub.crash)
 	}
@@ -224,3 +231,11 @@ func (w *world) traffic(epoch int64) *Traffic {
 }
 
 func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+
+// foresee asks for the likely events every second.
+func (w *world) foresee() {
+	if c := w.hub.coordinator; c != nil && c.Likely() != nil {
+		w.hub.turnSoon()
+	}
+	w.after(time.Second, w.foresee)
+}
