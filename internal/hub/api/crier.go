@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -32,8 +33,9 @@ type crier struct {
 // cry is the news of one moment.
 type cry struct {
 	// news goes by its audience.
-	news  sync.Map
-	fleet func() (*fleetNews, error)
+	news     sync.Map
+	troubles func() []health.Trouble
+	fleet    func() (*fleetNews, error)
 	// outdated is closed once there is a newer one.
 	outdated chan struct{}
 }
@@ -74,7 +76,8 @@ func (s *server) listen() (leave func()) {
 }
 
 func (s *server) cry() {
-	if last := s.crier.newest.Swap(&cry{fleet: sync.OnceValues(s.fleetNewsNow), outdated: make(chan struct{})}); last != nil {
+	next := &cry{troubles: sync.OnceValue(s.troubles), fleet: sync.OnceValues(s.fleetNewsNow), outdated: make(chan struct{})}
+	if last := s.crier.newest.Swap(next); last != nil {
 		close(last.outdated)
 	}
 }

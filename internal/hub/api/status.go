@@ -50,11 +50,11 @@ type edition struct {
 	Coverage string `json:"coverage"`
 }
 
-func (s *server) summary(latest *ranking.Ranking, reader access.Holder) summary {
+func (s *server) summary(latest *ranking.Ranking, reader access.Holder, troubles []health.Trouble) summary {
 	settings := s.Ledger.FirstRules().Settings
 	now := summary{
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
-		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Troubles: s.troubles(),
+		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Troubles: troubles,
 	}
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, reader.Role.Redacted())
@@ -98,7 +98,7 @@ type status struct {
 func (s *server) getStatus(r *http.Request) (any, error) {
 	s.awaitCounts(r.Context())
 	latest := s.Ledger.Latest()
-	return status{s.summary(latest, holderOf(r)), holderOf(r), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(latest, holderOf(r), s.troubles()), holderOf(r), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
 }
 
 func (s *server) troubles() []health.Trouble {

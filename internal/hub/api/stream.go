@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"crest/internal/hub/access"
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
 
@@ -50,13 +51,13 @@ func (r *streamedRanking) after(events []byte, packed bool) []byte {
 }
 
 // newsNow has the ranking of a district, or of the region for "".
-func (s *server) newsNow(reader access.Holder, district string, fleet func() (*fleetNews, error)) (n *news, err error) {
+func (s *server) newsNow(reader access.Holder, district string, troubles []health.Trouble, fleet func() (*fleetNews, error)) (n *news, err error) {
 	var part *ranking.Ranking
 	latest := s.Ledger.Latest()
 	if latest != nil {
 		part, _ = s.partOf(latest, district) // A new district has no ranking yet.
 	}
-	n, summary := &news{}, s.summary(part, reader)
+	n, summary := &news{}, s.summary(part, reader, troubles)
 	var photos [][]string
 	if part != nil {
 		page := s.pageOf(latest, part, reader.Role.Redacted())
@@ -101,7 +102,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	work := func(c *cry) (*news, error) { return s.newsNow(holderOf(r), district, c.fleet) }
+	work := func(c *cry) (*news, error) { return s.newsNow(holderOf(r), district, c.troubles(), c.fleet) }
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for proxies that would hold events back
 	tell := wholeTeller(holderOf(r))
@@ -127,7 +128,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	// The crier's last news may be a second old, so a stream begins with its own. It begins again if the crier has gone on meanwhile.
 	var heard *cry
 	for heard != s.crier.newest.Load() {
-		if heard = s.crier.newest.Load(); !send(work(heard)) {
+		if heard = s.crier.newest.Load(); !send(s.newsNow(holderOf(r), district, s.troubles(), heard.fleet)) {
 			return nil
 		}
 	}

@@ -21,7 +21,7 @@ type fleetStatus struct {
 type fleetNews struct {
 	silent  []silence
 	whole   []byte
-	members map[string]any
+	members jsonObject
 	// number counts them, and patches has the patch that leads here from each earlier number.
 	number  int
 	patches sync.Map

@@ -1,10 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +31,7 @@ type leanStatus struct {
 // leanState is what a reader knows after some news.
 type leanState struct {
 	// status lacks the time.
-	status  map[string]any
+	status  jsonObject
 	fleet   *fleetNews
 	edition edition
 }
@@ -92,8 +92,19 @@ func (n *leanNews) step(asked leanStep) (event []byte, onlyCounts bool) {
 	return made.(func() ([]byte, bool))()
 }
 
+// jsonObject has the text of each member, so that only those which have changed need be read.
+type jsonObject map[string]json.RawMessage
+
+// objectIn returns nil unless a text is an object.
+func objectIn(text json.RawMessage) (members jsonObject) {
+	if bytes.HasPrefix(text, []byte("{")) {
+		_ = json.Unmarshal(text, &members) // It was read from JSON.
+	}
+	return members
+}
+
 // mergePatch returns what turns one object into another.
-func mergePatch(from, to map[string]any) map[string]any {
+func mergePatch(from, to jsonObject) map[string]any {
 	patch := map[string]any{}
 	for name := range from {
 		if _, stays := to[name]; !stays {
@@ -101,13 +112,13 @@ func mergePatch(from, to map[string]any) map[string]any {
 		}
 	}
 	for name, value := range to {
-		was, wasObject := from[name].(map[string]any)
-		if is, isObject := value.(map[string]any); reflect.DeepEqual(from[name], value) {
+		if bytes.Equal(from[name], value) || from[name] == nil && string(value) == "null" {
 			continue
-		} else if wasObject && isObject {
-			value = mergePatch(was, is)
 		}
 		patch[name] = value
+		if was, is := objectIn(from[name]), objectIn(value); was != nil && is != nil {
+			patch[name] = mergePatch(was, is)
+		}
 	}
 	return patch
 }
