@@ -29,7 +29,7 @@ const (
 // for the last look that leaves it time, and one with spare packets must save more.
 func (t *Task) worthDrafting(bytes int, link Member, left time.Duration) bool {
 	crossing := link.crossing(bytes)
-	if left > firstLook && left <= t.earlyLook && bytes >= longDraft {
+	if t.isEarlyLook(left) && bytes >= longDraft {
 		return true
 	}
 	if left >= plainUntil {
@@ -37,6 +37,8 @@ func (t *Task) worthDrafting(bytes int, link Member, left time.Duration) bool {
 	}
 	return crossing >= 30*time.Millisecond && left <= lastLook+4*crossing
 }
+
+func (t *Task) isEarlyLook(left time.Duration) bool { return left > firstLook && left <= t.earlyLook }
 
 // drafts is what a task has sent ahead of its answer.
 type drafts struct {

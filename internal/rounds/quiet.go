@@ -175,13 +175,15 @@ func (r *Responder) bookPart(t *Task, after uint64) *tally.Book {
 // sendAhead is Prepare for a standing task. It sends the votes so far, if they would hold up the affirmation.
 func (r *Responder) sendAhead(t *Task, window *tally.Window, link Member, left time.Duration) (supply []byte, urgent bool) {
 	unsent, fits := r.quiet.unsent(t, replica.SpanOf(window.Cuts, tally.Final))
-	// Fewer would add less to the affirmation than a packet of their own costs.
-	const fewest = 8
-	if !fits || unsent.Len() < fewest {
+	// Fewer would add less to the affirmation and its spare pieces than a packet of their own costs. That needs no spares at the early look,
+	// which differs between cloudlets, and so keeps a large fleet's votes out of the burst at the cut.
+	const fewest, fewestEarly = 8, 3
+	isEarly := t.isEarlyLook(left) && unsent.Len() >= fewestEarly
+	if !fits || !isEarly && unsent.Len() < fewest {
 		return nil, false
 	}
 	s := &message.Supply{Runs: runsOf(window, unsent)}
-	if supply = r.encodeSupply(t, s); !t.worthDrafting(len(supply), link, left) {
+	if supply = r.encodeSupply(t, s); !isEarly && !t.worthDrafting(len(supply), link, left) {
 		return nil, false
 	}
 	r.quiet.noteSent(t, s)
