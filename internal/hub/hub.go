@@ -207,7 +207,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.members.Join(network, port, h.hasSortedCalls)
 	h.recovery.ShareTrace(network)
 	h.placement = placement.New(h.ledger, port, network, h.members.Node)
-	network.Spare.Share(peers.Line{Kbps: h.cfg.OutKbps, IsFar: h.members.Node.IsFar, RankingDue: h.awaitsRanking, Sent: h.router.MakeRoom})
+	network.Spare.Share(peers.Line{Kbps: h.cfg.OutKbps, IsFar: h.members.Node.IsFar, RankingDue: h.awaitsRanking, Sent: h.router.MakeRoom, LinksWait: h.router.LinksWait})
 	h.succession = edge.NewSuccession(network, h.members.Node.Successor, h.ledger.FirstRules().Settings.Epoch())
 	edge.Forward(port, network, h.router.Leader)
 	h.asker.Share(network, h.router.Leader)

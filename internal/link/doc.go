@@ -39,7 +39,8 @@
 // Hubs that are 50 ms apart or more are taken to reach each other over that line too. The leader then shares it like this:
 //
 //   - Heartbeats and votes between hubs: the line at once. Nothing else may queue in front of them.
-//   - Entries to commit: up to nine tenths. 200 KB take 0.9 s of 2 Mbit/s.
+//   - Entries to commit: up to nine tenths. 200 KB take 0.9 s of 2 Mbit/s. They get six tenths while the links have anything but
+//     photos to send. From just before a cut until its ranking is out, they yield so only to the ranking's messages.
 //   - A hub that is catching up, and other copies between hubs: up to half, and nothing from just before a cut until its ranking
 //     is out.
 //   - Acknowledgements to cloudlets: up to half of what is left.

@@ -40,6 +40,7 @@ func (c pacedConn) Write(data []byte) (written int, _ error) {
 	for piece := range slices.Chunk(data, pieceBytes) {
 		ipBytes := len(piece) + 2*headerBytes // of two segments, or of one and the acknowledgement of its answer
 		if turn := line.paced.ReserveN(time.Now(), ipBytes); !c.short.AllowN(time.Now(), len(data)) {
+			line.leaveRoom(ipBytes)
 			time.Sleep(turn.Delay())
 		}
 		line.Sent(ipBytes)
@@ -49,4 +50,12 @@ func (c pacedConn) Write(data []byte) (written int, _ error) {
 		}
 	}
 	return written, nil
+}
+
+// leaveRoom follows a piece of a long write with a gap, which gives the links a third of the line while they need it. A long entry would
+// else hold back their acknowledgements until the whole fleet looked for another leader. A ranking's entry yields only to that ranking's questions.
+func (l *sharedLine) leaveRoom(bytes int) {
+	if l.LinksWait != nil && l.LinksWait(l.RankingDue()) {
+		l.paced.ReserveN(time.Now(), bytes/2)
+	}
 }
