@@ -48,3 +48,19 @@ func TestTheHubCountsOnlyReportersThatItCanTellApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietCloudletSendsAFewVotesAheadAtItsEarlyLook(t *testing.T) {
+	for _, c := range []struct {
+		votes, secondsEarlier int
+		want                  bool
+	}{{3, 0, true}, {2, 0, false}, {3, 1, false}} {
+		r, task := newTask(t, message.Question{Fetch: &message.Fetch{At: tally.Final, Standing: true, Most: 100}})
+		window := windowOf([]uint64{1, 2, 3}[:c.votes]...)
+		window.Cuts.Earlier = make([]uint64, task.Rules.Settings.Window)
+		ahead, urgent := r.Prepare(task, window, Member{Kbps: 512}, task.earlyLook+time.Duration(c.secondsEarlier)*time.Second)
+		supply, err := r.codec(task).DecodeSupply(r.Answer(task, window, 0))
+		if err != nil || urgent || (ahead != nil) != c.want || (len(supply.Runs) == 0) != c.want {
+			t.Errorf("%+v: %d bytes went ahead, and the affirmation is %+v: %v", c, len(ahead), supply, err)
+		}
+	}
+}
