@@ -13,7 +13,7 @@ import (
 const (
 	// A link has stalled if stallProbes go unanswered. They are stallGap apart, so that one fade does not take them all.
 	stallProbes, stallGap = 4, 400 * time.Millisecond
-	// stallSlack is how much longer than a round trip an answer may take.
+	// The last answer is due stallSlack before the cut, and may take half of that longer.
 	stallSlack = 300 * time.Millisecond
 	// At most one part in checkedShare of a fleet of checkedFleet or more is checked, and only where epochs and budgets leave room.
 	checkedShare, checkedFleet = 10, 100
@@ -87,7 +87,7 @@ func (e *hubEnd) checkForStall(c *Conn, now time.Time) time.Time {
 // noteProbe counts one as it leaves, since it may have waited for the hub's line.
 func (s *stallCheck) noteProbe(now time.Time, roundTrip time.Duration) {
 	if s.isOpen && s.sent < stallProbes {
-		s.sent, s.answeredBy = s.sent+1, now.Add(roundTrip+stallSlack)
+		s.sent, s.answeredBy = s.sent+1, now.Add(roundTrip+stallSlack/2)
 	}
 }
 

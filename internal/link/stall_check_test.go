@@ -25,7 +25,7 @@ func TestAHubKnowsByTheCutWhichDistantLinksHaveStalled(t *testing.T) {
 		cutOff(near, -3*time.Second, 5*time.Second)
 		cutOff(healed, -20*time.Second, -4*time.Second)
 		cutOff(fading, -2500*time.Millisecond, -2200*time.Millisecond)
-		time.Sleep(time.Until(cut.Add(100 * time.Millisecond)))
+		time.Sleep(time.Until(cut))
 		for _, s := range []*site{stalled, healed, fading, healthy, near} {
 			if got := r.hub.Pace(s.ID).Stalled; got != (s == stalled) {
 				t.Errorf("%s has stalled: %v", s.ID, got)

@@ -24,7 +24,7 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 			}
 		}
 		switch p, q := a.peers[i], posed[i]; {
-		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now):
+		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now), a.meetsStall(p, q):
 			gone = append(gone, p)
 		case q.lags(a.c.now):
 			if lagging = append(lagging, p); q.overdue(a.c.now) {
@@ -51,6 +51,13 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 		return lagging
 	}
 	return nil
+}
+
+// meetsStall reports whether the regular ranking awaits the push of a link that had stalled by the cut. Going on without it begins
+// the step again, which is then done while the others' pushes are on their way. It joins as a straggler if it has healed in time.
+func (a *attempt) meetsStall(p *peer, q *question) bool {
+	isPushAtTheCut := a.job == a.c.regular && !a.job.learns && q.At() == tally.Final && q.sent.Before(q.due) && !a.tentative(q)
+	return isPushAtTheCut && a.c.reached(q.due) && p.pace().Stalled
 }
 
 // leavesTheLast reports whether a ranking that is late already should go without the last fiftieth of a fleet, however

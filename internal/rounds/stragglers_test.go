@@ -75,6 +75,9 @@ func TestARankingWaitsForAStalledLinkOnlyUntilItCouldHaveBeenHeard(t *testing.T)
 		f := lateFleet(t, map[string]time.Duration{"p1": c.answersAfter})
 		f.hears()
 		f.byID["p1"].Pace = func() Pace { return Pace{RoundTrip: trip, Stalled: c.stalled} }
+		if f.runUntil(120300 * time.Millisecond); slices.Contains(f.regular.attempt.peers, f.byID["p1"]) == c.stalled {
+			t.Errorf("%+v: just after the cut, the step counts on %d cloudlets", c, len(f.regular.attempt.peers))
+		}
 		if f.runUntil(125 * time.Second); !slices.Equal(f.sizes(1), c.want) {
 			t.Fatalf("%+v: the revisions have %v producers and missing", c, f.sizes(1))
 		}
