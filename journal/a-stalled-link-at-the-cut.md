@@ -21,6 +21,19 @@ The hub sends each distant link four probes, 0.4 s apart, so that the last answe
 
 The probes cost a slow link 410 bytes an epoch, and the mean cloudlet 20. Fleets under 100, epochs under 20 s, budgets under 30,000 bytes and links with a daily cap get none.
 
+Going on without a cloudlet begins the step again, which took 1.1 s at full size with a full window. So the step goes on without a stalled link at the cut itself, while the others' answers are on their way. Only publishing waits.
+
+## What it gains
+
+200 cloudlets with far hubs, in virtual time, where computing is free. One slow link stalls in each epoch. These are the first rankings' delays, in one run each:
+
+| The stall, s from the cut | -20 to 10 | -10 to 10 | -5 to 15 | -3 to 7 | -1 to 9 | -10 to 0 | -10 to -1 | -50 to 20 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 2.28 | 2.25 | 2.28 | 2.30 | 2.24 | 1.64 | 1.64 | 1.63 |
+| With the check | **1.80** | **1.75** | **1.75** | **1.70** | 2.24 | 1.64 | 1.63 | 1.64 |
+
+The two links that had healed by the cut were counted in both. The earlier start of the step shows only on real machines.
+
 **What is left.** A stall that begins in the last 2.4 s still costs the longer wait. That is 12% of cuts.
 
 ## What else was tried for the last answers

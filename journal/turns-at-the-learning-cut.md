@@ -21,6 +21,8 @@ The turns take a sixteenth of the lead that the fleet's size and line have added
 | Probes, knocks and hellos | 177 | under 20 |
 | Acknowledgements | 93 | 50 |
 
+The second epoch at full size then took 3,987 bytes a cloudlet, without photos. The quarter had taken 4,884 before. The largest parts are now calls (840), results and first excerpts (780), the successor's copies and knocks (610), and keep-alives (480).
+
 **A wrong guess.** At a quarter of the size, turns at first saved only half of the repeats. The briefings took nine tenths of that line, and the acknowledgements waited for 2 s. But that was the model's fault: the briefings' least rate had not been scaled down with the line.
 
 ## The knocks

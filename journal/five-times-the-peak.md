@@ -1,0 +1,35 @@
+# Five times the region's peak
+
+**The problem.** At five times the peak, rankings took 3.3 and 8.6 s, with the leader's line out 89% busy. [The guess](where-the-time-goes.md) was that the catalog's changes for 31 busy cloudlets filled it.
+
+**That guess was wrong,** at least for the first epochs. A copy of the source printed each packet, in virtual time, for 500 cloudlets and 150 districts, with 250,000 reports an hour and a quarter of the line and its queue.
+Busy cloudlets were sent 13 KB in an epoch. Learn's entry took the line for 20 s until the first follower had it, and until 4 s after the cut for the second. Meanwhile the links got about 2% of the line.
+So acknowledgements waited for seconds. Cloudlets repeated their packets, knocked at the followers and sent hellos, and the last questions before the cut left after it.
+
+The answers at the cut overflowed too. They had 155 bytes each, where [the line takes about 100](scattering-the-answers.md).
+
+## The changes
+
+- **Votes go ahead.** A quiet cloudlet with three or more unsent votes sends them 3 to 8 s before the cut, at a moment of its own. They then go without spare pieces, and the affirmation is short. Before, it took eight votes, and all went 1.5 s before the cut, or not at all on a fast link.
+- **A long write to another hub leaves the links a third of the line,** while they have anything but photos to send. From just before a cut until its commit, it yields only to that ranking's messages. So a ranking's entry waits for no acknowledgement.
+
+One run each, with every ranking checked. Seconds are from the cut.
+
+| | Epoch 1: 90% heard; the last | Read | Epoch 2: 90%; the last | Read | Learn committed |
+|---|---|---|---|---|---|
+| Before | 0.95; 1.72 | 3.00 | Not traced | 7.00 | -13.3, -7.3 |
+| Votes go ahead | 0.53; 1.05 | 3.65 | 1.60; over 5.8 | 7.80 | -13.8, -7.7 |
+| And a third for the links | 0.53; 0.97 | **2.21** | 0.54; 1.06 | **2.76** | -14.3, -6.5 |
+
+The first change gains nothing while the links starve. Its 3.65 s was a wait of 2.5 s for a stalled link, whose probes could not leave.
+
+## What was already right
+
+At the peak, nothing that can wait stands in front of a ranking's entry. The links queue at the hub, and make room for each piece that goes to another hub, so at most 25 ms of their packets are ahead of it. Briefings stop 0.3 s before the cut.
+At full size, in the 0.5 s after a ranking was computed, the hubs had 99 KB of the line and acknowledgements 8.
+
+## What stands in the way
+
+- **Learn's entry.** It is committed 6.5 s before the cut here, and the second follower's copy then shares the line with the ranking's entry, which takes 1.7 s. At the peak and at full size it has about 0.7 MB for each follower. A little more load, and it ends after the cut.
+- **Busy cloudlets** were not tried with a full window, nor after a failover at this load. A window of over 4,096 votes is never quiet.
+- **The calls' frames** leave at the same moments in the whole fleet, and overflow the line at this load. That costs a cloudlet 410 bytes an epoch.
