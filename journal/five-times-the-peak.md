@@ -13,13 +13,13 @@ The answers at the cut overflowed too. They had 155 bytes each, where [the line 
 - **Votes go ahead.** A quiet cloudlet with three or more unsent votes sends them 3 to 8 s before the cut, at a moment of its own. They then go without spare pieces, and the affirmation is short. Before, it took eight votes, and all went 1.5 s before the cut, or not at all on a fast link.
 - **A long write to another hub leaves the links a third of the line,** while they have anything but photos to send. From just before a cut until its commit, it yields only to that ranking's messages. So a ranking's entry waits for no acknowledgement.
 
-One run each, with every ranking checked. Seconds are from the cut.
+One run each. The last two had no violation, and the first was ended before its check. Seconds are from the cut.
 
-| | Epoch 1: 90% heard; the last | Read | Epoch 2: 90%; the last | Read | Learn committed |
+| | Epoch 1: 90% heard; the last | Read, with every healthy cloudlet: epoch 1 | Epoch 2 | Epoch 3 | Learn committed: epoch 1, 2 |
 |---|---|---|---|---|---|
-| Before | 0.95; 1.72 | 3.00 | Not traced | 7.00 | -13.3, -7.3 |
-| Votes go ahead | 0.53; 1.05 | 3.65 | 1.60; over 5.8 | 7.80 | -13.8, -7.7 |
-| And a third for the links | 0.53; 0.97 | **2.21** | 0.54; 1.06 | **2.76** | -14.3, -6.5 |
+| Before | 0.95; 1.72 | 3.00 | 7.00 | 4.97, as a revision | -13.3, -7.3 |
+| Votes go ahead | 0.53; 1.05 | 3.65 | 7.80 | Not run | -13.8, -7.7 |
+| And a third for the links | 0.53; 0.97 | **2.25** | **2.80** | **2.30** | -14.3, -6.5 |
 
 The first change gains nothing while the links starve. Its 3.65 s was a wait of 2.5 s for a stalled link, whose probes could not leave.
 
