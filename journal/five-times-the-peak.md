@@ -11,7 +11,7 @@ The answers at the cut overflowed too. They had 155 bytes each, where [the line 
 ## The changes
 
 - **Votes go ahead.** A quiet cloudlet with three or more unsent votes sends them 3 to 8 s before the cut, at a moment of its own. They then go without spare pieces, and the affirmation is short. Before, it took eight votes, and all went 1.5 s before the cut, or not at all on a fast link.
-- **A long write to another hub leaves the links a third of the line,** while they have anything but photos to send. From just before a cut until its commit, it yields only to that ranking's messages. So a ranking's entry waits for no acknowledgement.
+- **A long write to another hub leaves the links a third of the line,** while they have anything but photos to send. From just before a cut until its commit, nothing yields. At first it did so then for a ranking's own messages ("Leave the links a third of the line beside a long entry"). But a new leader's calls to the fleet count as those, and a failover took 4.78 s in place of 4.50.
 
 One run each. The last two had no violation, and the first was ended before its check. Seconds are from the cut.
 

@@ -40,7 +40,7 @@
 //
 //   - Heartbeats and votes between hubs: the line at once. Nothing else may queue in front of them.
 //   - Entries to commit: up to nine tenths. 200 KB take 0.9 s of 2 Mbit/s. They get six tenths while the links have anything but
-//     photos to send. From just before a cut until its ranking is out, they yield so only to the ranking's messages.
+//     photos to send, except from just before a cut until its ranking is out.
 //   - A hub that is catching up, and other copies between hubs: up to half, and nothing from just before a cut until its ranking
 //     is out.
 //   - Acknowledgements to cloudlets: up to half of what is left.

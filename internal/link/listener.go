@@ -275,10 +275,8 @@ func (l *Listener) Silenced() bool { return l.book.Silenced() }
 // MakeRoom counts bytes that other traffic sends over the hub's line.
 func (l *Listener) MakeRoom(bytes int) { l.exit.Count(time.Now(), bytes) }
 
-// WaitsForLine reports whether any packet but a photo's waits for the hub's line, or with forRanking one of a ranking's messages.
-func (l *Listener) WaitsForLine(forRanking bool) bool {
-	return l.exit.IsAwaited(time.Now(), forRanking)
-}
+// WaitsForLine reports whether any packet but a photo's waits for the hub's line.
+func (l *Listener) WaitsForLine() bool { return l.exit.IsAwaited(time.Now()) }
 
 // Addr returns the address that the Listener is bound to.
 func (l *Listener) Addr() net.Addr { return l.port.addr }

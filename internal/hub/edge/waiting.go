@@ -1,7 +1,7 @@
 package edge
 
 // LinksWait is as in a peers.Line.
-func (r *Router) LinksWait(forRanking bool) bool {
+func (r *Router) LinksWait() bool {
 	links := r.Links()
-	return links != nil && links.Listener.WaitsForLine(forRanking)
+	return links != nil && links.Listener.WaitsForLine()
 }

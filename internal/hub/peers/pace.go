@@ -53,9 +53,9 @@ func (c pacedConn) Write(data []byte) (written int, _ error) {
 }
 
 // leaveRoom follows a piece of a long write with a gap, which gives the links a third of the line while they need it. A long entry would
-// else hold back their acknowledgements until the whole fleet looked for another leader. A ranking's entry yields only to that ranking's questions.
+// else hold back their acknowledgements until the whole fleet looked for another leader. Nothing yields while a ranking is due.
 func (l *sharedLine) leaveRoom(bytes int) {
-	if l.LinksWait != nil && l.LinksWait(l.RankingDue()) {
+	if l.LinksWait != nil && l.LinksWait() && !l.RankingDue() {
 		l.paced.ReserveN(time.Now(), bytes/2)
 	}
 }

@@ -80,17 +80,17 @@ func TestAnEntryGetsThroughHoweverLongItWaitsForTheLine(t *testing.T) {
 	})
 }
 
-func TestALongEntryLeavesTheLinksAThirdOfTheLineUnlessARankingWaitsForIt(t *testing.T) {
+func TestALongEntryLeavesTheLinksAThirdOfTheLineUnlessARankingIsDue(t *testing.T) {
 	const size = 1 << 20
 	for _, c := range []struct {
-		isDue, acks, questions bool
-		share                  float64
-	}{{false, false, false, 0.9}, {false, true, false, 0.6}, {true, true, false, 0.9}, {true, false, true, 0.6}} {
+		isDue, linksWait bool
+		share            float64
+	}{{false, false, 0.9}, {false, true, 0.6}, {true, true, 0.9}} {
 		synctest.Test(t, func(t *testing.T) {
 			spare, began, sent := &Spare{}, time.Now(), 0
 			spare.Share(Line{
 				Kbps: thinRate * 8 / 1000, IsFar: func() bool { return true }, Sent: func(bytes int) { sent += bytes }, RankingDue: func() bool { return c.isDue },
-				LinksWait: func(forRanking bool) bool { return c.questions || c.acks && !forRanking },
+				LinksWait: func() bool { return c.linksWait },
 			})
 			_, _ = spare.pace(&thinLine{}).Write(make([]byte, size))
 			if share := float64(sent) / thinRate / time.Since(began).Seconds(); share < c.share-0.02 || share > c.share+0.02 {

@@ -39,8 +39,8 @@ type Line struct {
 	RankingDue func() bool
 	// Sent is told of bytes that are about to cross it to another hub, so that the links can make room.
 	Sent func(bytes int)
-	// LinksWait, if set, reports whether the links have anything that waits for it, but for photos. With forRanking, only a ranking's messages count.
-	LinksWait func(forRanking bool) bool
+	// LinksWait, if set, reports whether the links have anything that waits for it, but for photos.
+	LinksWait func() bool
 }
 
 type sharedLine struct {

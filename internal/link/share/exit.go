@@ -119,13 +119,13 @@ func (x *Exit) Count(now time.Time, bytes int) {
 	}
 }
 
-// IsAwaited reports whether a flow waits for the node's own line, with anything but a photo. With forRanking, only the rank Ranking counts.
-func (x *Exit) IsAwaited(now time.Time, forRanking bool) bool {
+// IsAwaited reports whether a flow waits for the node's own line, with anything but a photo.
+func (x *Exit) IsAwaited(now time.Time) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	isDispatch := func(f *Flow) bool { return f.ticket.rank == Dispatch }
 	return slices.ContainsFunc(x.queues, func(q *queue) bool {
-		waits := len(q.ranking) > 0 || !forRanking && (len(q.acks) > 0 || slices.ContainsFunc(q.others, isDispatch))
+		waits := len(q.ranking)+len(q.acks) > 0 || slices.ContainsFunc(q.others, isDispatch)
 		return waits && (q.line == nil || !q.line.freeAt().After(now))
 	})
 }

@@ -194,16 +194,15 @@ func TestFlowsThatAskAtOneMomentForTheirTurnsGoOneByOne(t *testing.T) {
 }
 
 func TestOnlyPacketsThatCannotWaitAskOtherTrafficForRoom(t *testing.T) {
-	for rank, want := range map[Rank][2]bool{reply: {true, false}, Ranking: {true, true}, Dispatch: {true, false}, Spare: {}, Photo: {}} {
+	for rank, want := range map[Rank]bool{reply: true, Ranking: true, Dispatch: true, Spare: false, Photo: false} {
 		for _, terminalIsBusy := range []bool{false, true} {
 			x := NewExit(250_000, func(time.Time) {})
 			f := x.Join("t", 16_000, nil)
 			if terminalIsBusy {
 				f.Sent(start, 16_000)
-				want = [2]bool{}
 			}
 			x.Count(start, 100_000)
-			if f.MaySend(start, rank) || want != [2]bool{x.IsAwaited(start, false), x.IsAwaited(start, true)} {
+			if f.MaySend(start, rank) || x.IsAwaited(start) != (want && !terminalIsBusy) {
 				t.Errorf("rank %v, behind a terminal that is busy: %v", time.Duration(rank), terminalIsBusy)
 			}
 		}
