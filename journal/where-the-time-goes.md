@@ -10,6 +10,7 @@
 4. **Does the first table still hold after the changes to failovers and to the first read?** It takes the nine again, with the same workload.
 5. **Where does the time go with real TCP and 1% loss between the hubs, over ten epochs, while districts return one by one? And what do the fixes gain at that size?**
    It takes the same nine machines, for the same reason: once before the fixes, once among them, and once after.
+6. **Does five times the peak still fill the leader's line, and with what?** The nine again, for three epochs. Virtual time takes 10 GB and ten minutes for one epoch of the peak itself.
 
 ## The run
 
