@@ -58,7 +58,7 @@ func (p Plan) validate() error {
 // finish is when every machine stops its node. A hub that fails at the last cut is back by then, and can be read.
 func (p Plan) finish() time.Time {
 	settle := p.Settle
-	if p.FailLeader != "" && p.FailLeader != rehearsal.Lose {
+	if p.FailLeader != "" && p.FailLeader != rehearsal.Lose && p.Epochs%max(p.FailEvery, 1) == 0 {
 		settle = max(settle, p.FailAt+p.Epoch/2+restartPatience)
 	}
 	return p.Start.Add(time.Duration(p.Warmup+p.Epochs)*p.Epoch + settle)

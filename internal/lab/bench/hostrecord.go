@@ -132,7 +132,7 @@ func (h *hostRecord) count(at time.Time, p kernel.Packet) {
 // write leaves either the whole record or none.
 func (h *hostRecord) write(path string) error {
 	var packed bytes.Buffer
-	zip, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // the level is valid
+	zip := gzip.NewWriter(&packed)
 	if err := errors.Join(json.NewEncoder(zip).Encode(h), zip.Close(), os.WriteFile(path+".part", packed.Bytes(), 0o600)); err != nil {
 		return err
 	}
