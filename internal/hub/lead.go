@@ -122,6 +122,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	h.router.SetLinks(links)
 	defer h.router.SetLinks(nil)
 	group, ctx := errgroup.WithContext(ctx)
+	go h.collectBeforeCuts(ctx)
 	group.Go(func() error {
 		return links.Accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			releases.Meet(conn, asker)

@@ -41,6 +41,16 @@ func Within(budgetBytes, percent uint64) {
 	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes, percent) }, struct{}{})
 }
 
+// CollectEarly collects now, if the live heap has at least so many bytes, and a quarter of its room to grow is used up.
+func CollectEarly(leastBytes uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	if live >= leastBytes && used > live+(max(goal, live)-live)/4 {
+		runtime.GC()
+	}
+}
+
 var raise, loan atomic.Uint64
 
 // Raise adds to the budget of Within, from the next collection until Raise is called again. Unlike a loan, that adds nothing to a heap that has outgrown it.

@@ -51,6 +51,8 @@ type bundle struct {
 	frames  int
 	// received has what the other end has written.
 	received net.Conn
+	// isUrgent is nil at the end that only answers.
+	isUrgent func() bool
 }
 
 func newBundle(conns []net.Conn) *bundle {
@@ -108,11 +110,12 @@ func (s streams) openBundle(ctx context.Context, address string) (net.Conn, erro
 		}
 		conns = append(conns, conn)
 	}
-	return beginBundle(conns)
+	return beginBundle(conns, s.network.Spare.IsRankingDue)
 }
 
-func beginBundle(conns []net.Conn) (net.Conn, error) {
+func beginBundle(conns []net.Conn, isUrgent func() bool) (net.Conn, error) {
 	b, id := newBundle(conns), bundleID{}
+	b.isUrgent = isUrgent
 	_, _ = rand.Read(id[:]) // never fails
 	for i, conn := range conns {
 		if _, err := conn.Write(slices.Concat([]byte{bundleMark}, id[:], []byte{byte(i), byte(len(conns))})); err != nil {
@@ -125,6 +128,10 @@ func beginBundle(conns []net.Conn) (net.Conn, error) {
 func (b *bundle) Write(data []byte) (written int, _ error) {
 	for stripe := range slices.Chunk(data, mostNeeded(len(b.conns))*largestFrame) {
 		needed, spare := cut(b.stripes, stripe, len(b.conns))
+		// Amid a long write, TCP soon mends a loss by itself, and the line is what counts.
+		if goesOn := written+len(stripe) < len(data); goesOn && b.isUrgent != nil && !b.isUrgent() {
+			spare = nil
+		}
 		for _, frames := range [][]frame{needed, spare} {
 			if err := b.send(frames); err != nil {
 				return written, err

@@ -13,6 +13,8 @@ import (
 	"pgregory.net/rapid"
 )
 
+func always() bool { return true }
+
 // joined returns the two ends of a bundle. wrap may replace each connection at either end.
 func joined(t *rapid.T, width int, wrap func(index int, conn net.Conn) net.Conn) (near, far net.Conn) {
 	a, assembled := assembly{partial: map[bundleID][]net.Conn{}}, make(chan net.Conn, 1)
@@ -26,7 +28,7 @@ func joined(t *rapid.T, width int, wrap func(index int, conn net.Conn) net.Conn)
 			}
 		}()
 	}
-	near, err := beginBundle(rapid.Permutation(conns).Draw(t, "order"))
+	near, err := beginBundle(rapid.Permutation(conns).Draw(t, "order"), always)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -141,11 +143,26 @@ func TestARegionsRankingFitsTheFirstWindowsOfABundle(t *testing.T) {
 	for range bundleWidth {
 		conns = append(conns, &countedConn{})
 	}
-	b, _ := beginBundle(conns)
+	b, _ := beginBundle(conns, always)
 	_, _ = b.Write(make([]byte, 150_000))
 	for i, conn := range conns {
 		if written := conn.(*countedConn).written; written > 10*1400 {
 			t.Errorf("connection %d was given %d bytes", i, written)
+		}
+	}
+}
+
+func TestALongWriteHasFewSparesUnlessARankingIsDue(t *testing.T) {
+	const size = 1 << 20
+	for isDue, want := range map[bool]int{false: 1, true: 17} {
+		all, conns := &countedConn{}, make([]net.Conn, bundleWidth)
+		for i := range conns {
+			conns[i] = all
+		}
+		b, _ := beginBundle(conns, func() bool { return isDue })
+		_, _ = b.Write(make([]byte, size))
+		if extra := 100 * (all.written - size) / size; extra > want || extra < want-1 {
+			t.Errorf("with a ranking due: %t, it sends %d%% more", isDue, extra)
 		}
 	}
 }

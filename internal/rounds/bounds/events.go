@@ -23,8 +23,8 @@ func intervals(partials []*Partial, events int) ([]interval, []uint64) {
 		for _, e := range p.events {
 			lowers[e.Index] += e.Score
 		}
-		for i := 0; i < len(p.knownEvent) && p.eventFloor > 0; i++ {
-			if !p.knownEvent[i] {
+		for i := 0; i < p.knownEvent.among && p.eventFloor > 0; i++ {
+			if !p.knownEvent.has(i) {
 				totals[i].upper += p.eventFloor
 			}
 		}

@@ -24,7 +24,7 @@ type Partial struct {
 
 	// events holds, by rising index, the known events that have a sum.
 	events     []EventSum
-	knownEvent []bool
+	knownEvent eventSet
 	eventFloor uint64
 
 	// opened lists the buckets that are known exactly, and guards all that they hold. Both rise.
@@ -34,17 +34,26 @@ type Partial struct {
 	latest map[Draw]*Sample
 }
 
+// eventSet has a bit for each event of a scheme. A hub holds one for each cloudlet and count.
+type eventSet struct {
+	among int
+	bits  []uint64
+}
+
+func (s eventSet) has(index int) bool { return s.bits[index/64]>>(index%64)&1 != 0 }
+func (s eventSet) add(index int)      { s.bits[index/64] |= 1 << (index % 64) }
+
 // NewPartial knows nothing yet of a scheme with the given number of events.
 func NewPartial(events int) *Partial {
 	return &Partial{
-		summary: &Summary{GuardFloor: MaxValue}, knownEvent: make([]bool, events), eventFloor: MaxValue,
+		summary: &Summary{GuardFloor: MaxValue}, knownEvent: eventSet{events, make([]uint64, (events+63)/64)}, eventFloor: MaxValue,
 		latest: map[Draw]*Sample{},
 	}
 }
 
 // Event returns the range of the cloudlet's score for an event.
 func (p *Partial) Event(index int) (lower, upper uint64) {
-	if p.knownEvent[index] {
+	if p.knownEvent.has(index) {
 		score := p.share(index).Score
 		return score, score
 	}
@@ -98,19 +107,19 @@ func (p *Partial) Absorb(request *Request, reply *Reply) error {
 
 func (p *Partial) absorbEvents(asked []int, given []EventSum) bool {
 	for i, e := range given {
-		if e.Index >= len(p.knownEvent) || i > 0 && e.Index <= given[i-1].Index || e.Reporters > e.Score || e.Reporters == 0 && e.Score > 0 || e.Members.Total() < e.Reporters {
+		if e.Index >= p.knownEvent.among || i > 0 && e.Index <= given[i-1].Index || e.Reporters > e.Score || e.Reporters == 0 && e.Score > 0 || e.Members.Total() < e.Reporters {
 			return false
 		}
 		if lower, upper := p.Event(e.Index); e.Score < lower || e.Score > upper {
 			return false
 		}
-		p.knownEvent[e.Index] = true
+		p.knownEvent.add(e.Index)
 	}
 	p.events = slices.Concat(given, p.events)
 	slices.SortStableFunc(p.events, func(a, b EventSum) int { return a.Index - b.Index })
 	p.events = slices.CompactFunc(p.events, func(a, b EventSum) bool { return a.Index == b.Index })
 	for _, index := range asked {
-		p.knownEvent[index] = true
+		p.knownEvent.add(index)
 	}
 	return true
 }

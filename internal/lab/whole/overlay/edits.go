@@ -70,6 +70,7 @@ func hashWithoutAddresses(file string) edit {
 // collector runs while all else stands still, and leaves no trace.
 var collector = []edit{
 	after("runtime/mgc.go", "func (t gcTrigger) test() bool {", "if t.kind == gcTriggerHeap { simCollect() }; if t.kind != gcTriggerCycle { return false }"),
+	after("runtime/mgc.go", "func GC() {", "if getg().bubble != nil { return }"),
 	instead("runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "return"),
 	instead("runtime/mfinal.go", "func SetFinalizer(obj any, finalizer any) {", "return"),
 	instead("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "return Cleanup{}"),
