@@ -459,7 +459,7 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 }
 
 func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {
-	hash, err := u.log.Hash(cuts.Cut)
+	hash, err := u.log.Hash(tally.Stop(cuts, task.At()))
 	if err != nil {
 		return err
 	}

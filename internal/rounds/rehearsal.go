@@ -34,12 +34,14 @@ func (c *Coordinator) Rehearsal() func() (*Proposal, error) {
 	p := &Proposal{Rules: a.in.Rules, Marks: c.marksToSave(), Step: ranking.Step{Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Revision: 1, Prepares: a.in.Prepares}}
 	windows := make([]*tally.Window, len(a.peers))
 	for i, peer := range a.peers {
-		if windows[i] = peer.heldSoFar(j.epoch); windows[i] != nil {
+		var hash uint64
+		if windows[i], hash = peer.heldSoFar(j.epoch); windows[i] != nil {
 			held++
 		} else {
 			windows[i] = a.sampledSoFar(i)
 		}
 		mark := p.Marks[peer.ID]
+		mark.Hash = cmp.Or(hash, mark.Hash)
 		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Hash: mark.Hash, LastStep: mark.LastStep, Cuts: windows[i].Cuts}
 		mark.Cut = producer.Cut
 		p.Step.Producers, p.Marks[peer.ID] = append(p.Step.Producers, producer), markAfter(mark, &p.Step, producer, producer.Cut > tally.Start(producer.Cuts))
@@ -62,10 +64,10 @@ func (c *Coordinator) Rehearsal() func() (*Proposal, error) {
 	}
 }
 
-// heldSoFar returns an epoch's votes up to the last cut that a quiet cloudlet has affirmed, or nil.
-func (p *peer) heldSoFar(epoch int64) *tally.Window {
+// heldSoFar returns an epoch's votes up to the last cut that a quiet cloudlet has affirmed, or nil. hash is zero unless it came with that.
+func (p *peer) heldSoFar(epoch int64) (_ *tally.Window, hash uint64) {
 	if p.link == nil || p.link.standIn == nil || p.link.standIn.standing == nil {
-		return nil
+		return nil, 0
 	}
 	log, f := &p.link.standIn.log, p.link.standIn.standing
 	for _, at := range []tally.Moment{tally.Late, tally.Early} {
@@ -75,9 +77,9 @@ func (p *peer) heldSoFar(epoch int64) *tally.Window {
 		}
 		window := votes.Window(f.Reader.Rules.Site(p.ID), cut.cuts)
 		window.Cuts.Cut, window.Censuses = tally.Stop(cut.cuts, at), maps.Clone(log.censuses)
-		return window
+		return window, cut.hash
 	}
-	return nil
+	return nil, 0
 }
 
 // sampledSoFar returns the votes that Learn has sampled of a producer.

@@ -233,7 +233,7 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 
-	answer := c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut)
+	answer := c.responder.Answer(task, c.disk.window(task.Reader, cuts), tally.Stop(cuts, task.At()))
 	c.send(l, task, answer, task.Urgent)
 	c.responder.NoteSuccessor(w.Standby)
 	c.copyToSuccessor(c.responder.Copy(task, answer, -c.disk.until(due)))

@@ -48,6 +48,16 @@ func TestARehearsalIsTheRankingIfNoReportFollowsIt(t *testing.T) {
 		if !found {
 			t.Fatalf("epoch %d has no rehearsal", n)
 		}
+		at := slices.IndexFunc(result.Steps, func(s ranking.Step) bool { return s.Epoch == published.Epoch && s.Revision == 1 })
+		foreseen := 0
+		for i, producer := range result.Steps[at].Producers {
+			if p.Step.Producers[i].Hash == producer.Hash {
+				foreseen++
+			}
+		}
+		if foreseen < published.Quiet {
+			t.Errorf("epoch %d is rehearsed with the hashes of %d logs, and %d are quiet", n, foreseen, published.Quiet)
+		}
 		if diff := cmp.Diff(rows(published.Ranking, published.Districts), rows(p.Ranking, p.Districts), followsMoves); diff != "" {
 			t.Errorf("epoch %d, with %d quiet (-published +rehearsed):\n%.2000s", n, published.Quiet, diff)
 		}

@@ -19,7 +19,7 @@ type Supply struct {
 	Refusal ranking.Reason
 	TooMany bool
 
-	// Affirms means that the cut is durable. Cuts has no Cut at the learning cut, and Hash is set only at the epoch's own.
+	// Affirms means that the cut is durable. Cuts has no Cut at the learning cut. There Hash travels only if the epoch has a report.
 	Affirms bool
 	Cuts    ranking.Cuts
 	Hash    uint64
@@ -54,6 +54,11 @@ func (s *Supply) cutQuestion() *Question {
 	return &Question{Epoch: s.Epoch, WantEarlier: true, Fetch: &Fetch{At: s.At}}
 }
 
+// hasEarlyHash reports whether a supply has a new hash before its epoch's end. Half of those still hold then, so far hubs get them ahead.
+func (s *Supply) hasEarlyHash() bool {
+	return s.Affirms && s.At != tally.Final && (len(s.Cuts.Earlier) == 0 || tally.Stop(s.Cuts, s.At) > s.Cuts.Earlier[0])
+}
+
 // EncodeSupply returns supplyByte and the question's ID; then, packed, a byte of flags, the epoch and the moment, and
 // the parts that the flags announce; and then the votes' reporters, which are random.
 func (c Codec) EncodeSupply(id uint64, s *Supply) []byte {
@@ -66,6 +71,9 @@ func (c Codec) EncodeSupply(id uint64, s *Supply) []byte {
 	}
 	if s.Affirms {
 		encodeCuts(&w, s.cutQuestion(), &Answer{Cuts: s.Cuts, Hash: s.Hash})
+	}
+	if s.hasEarlyHash() {
+		w.Fixed64(s.Hash)
 	}
 	writeList(&w, s.Runs, c.encodeRun)
 	if s.Book != nil {
@@ -108,6 +116,9 @@ func (c Codec) DecodeSupply(data []byte) (*Supply, error) {
 		var a Answer
 		c.decodeCuts(r, s.cutQuestion(), &a)
 		s.Cuts, s.Hash = a.Cuts, a.Hash
+	}
+	if s.hasEarlyHash() {
+		s.Hash = r.Fixed64()
 	}
 	room := uint64(MostVotes)
 	s.Runs = readList(r, func(r *wire.Reader) replica.Run { return c.decodeRun(r, &room) })
