@@ -84,7 +84,7 @@ func (s *standIn) addCount(count message.Count, members message.Members) {
 // labelAhead adds a guess at the next ranking's Count, if that has one of some events, and reports whether it has.
 // The cloudlet then lists their photos before the ranking, as a busy one does. A guess names no scheme, so it answers no question.
 func (s *standIn) labelAhead(epoch int64, under *tally.Scheme, events []catalog.ID) bool {
-	window := s.peer.heldSoFar(epoch)
+	window, _ := s.peer.heldSoFar(epoch)
 	if window == nil {
 		return false
 	}
