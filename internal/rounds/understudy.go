@@ -38,6 +38,7 @@ type Understudy struct {
 	origin origin
 	// hasFailed is true once a step has. The leader's own Coordinator then meets that failure, and reports it.
 	hasFailed bool
+	turnsLeft int
 }
 
 // NewUnderstudy needs a config's Fleet, Ledger, Votes, Returning and Briefings. An epoch must have ended that has no ranking yet.
@@ -49,35 +50,48 @@ func NewUnderstudy(config Config, now time.Time) *Understudy {
 	return u
 }
 
-// Study takes more cloudlets' copies, as TakeCopy does, and works the ranking out with all so far.
-func (u *Understudy) Study(copies map[string][]byte) {
+// Study takes any more cloudlets' copies, as TakeCopy does, and works for one turn on the ranking of all so far.
+// It reports whether another turn would get further. The first takes longest, and the slow links' copies come meanwhile.
+func (u *Understudy) Study(copies map[string][]byte) (goesOn bool) {
 	c := u.c
-	for _, p := range c.peers {
-		if data := copies[p.ID]; data != nil {
-			c.TakeCopy(p.ID, data, c.now)
+	if len(copies) > 0 {
+		for _, p := range c.peers {
+			if data := copies[p.ID]; data != nil {
+				c.TakeCopy(p.ID, data, c.now)
+			}
 		}
-	}
-	u.forgetUnsent()
-	u.startAgain()
-	for turns := 0; !u.hasFailed && turns < mostStudyTurns; turns++ {
-		c.again()
-		if _, err := c.Advance(c.now); err != nil {
-			u.hasFailed = true
-		}
-		if c.Outbox(c.now); !c.wake.IsZero() && !c.wake.After(c.now) { // The stand-ins have answered.
-			continue
-		}
-		// If it waits for a few whose copies do not suffice, the others' later answers can be ready all the same.
-		a := c.regular.attempt
-		if a == nil {
-			return
-		}
-		awaited := slices.DeleteFunc(slices.Clone(a.peers), func(p *peer) bool { return !p.needsLink() })
-		if a.done || len(awaited) == 0 || 2*len(awaited) > len(a.peers) {
-			return
-		}
+		u.forgetUnsent()
 		u.startAgain()
+		u.turnsLeft = mostStudyTurns
 	}
+	if u.hasFailed || u.turnsLeft == 0 {
+		return false
+	}
+	c.again()
+	if _, err := c.Advance(c.now); err != nil {
+		u.hasFailed = true
+	}
+	c.Outbox(c.now)
+	if standInsHaveAnswered := !c.wake.IsZero() && !c.wake.After(c.now); standInsHaveAnswered || u.goesOnWithoutSome() {
+		u.turnsLeft--
+	} else {
+		u.turnsLeft = 0
+	}
+	return u.turnsLeft > 0
+}
+
+// goesOnWithoutSome starts again if the job waits for a few whose copies do not suffice. The others' later answers can be ready all the same.
+func (u *Understudy) goesOnWithoutSome() bool {
+	a := u.c.regular.attempt
+	if a == nil || a.done {
+		return false
+	}
+	awaited := slices.DeleteFunc(slices.Clone(a.peers), func(p *peer) bool { return !p.needsLink() })
+	if len(awaited) == 0 || 2*len(awaited) > len(a.peers) {
+		return false
+	}
+	u.startAgain()
+	return true
 }
 
 // forgetUnsent drops the questions to busy cloudlets, which more copies may make needless.
@@ -97,7 +111,7 @@ func (u *Understudy) startAgain() {
 	}
 }
 
-// mostStudyTurns is well above the exchanges of any ranking. It bounds how long a new leader waits for its understudy.
+// mostStudyTurns is well above the exchanges of any ranking.
 const mostStudyTurns = 64
 
 // Close ends one that will not take over.

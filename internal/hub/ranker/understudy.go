@@ -52,7 +52,8 @@ func (u *Understudy) Run(ctx context.Context) {
 			continue
 		}
 		for cut := time.Now().Add(settings.End(running).Sub(u.Clock.Now())); u.RankingDue() && sleep.For(ctx, studyGap); {
-			u.look(cut)
+			for u.look(cut) && ctx.Err() == nil {
+			}
 		}
 		u.mu.Lock()
 		u.drop()
@@ -61,24 +62,26 @@ func (u *Understudy) Run(ctx context.Context) {
 	}
 }
 
-func (u *Understudy) look(cut time.Time) {
+// look works for one turn, after which the hub may take over, and reports whether there is more to do.
+func (u *Understudy) look(cut time.Time) (goesOn bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.hasPanicked || u.HearsLeader() {
 		u.drop()
-		return
+		return false
 	}
-	if err := contain.Run(func() error { u.takeCopies(cut); return nil }); err != nil {
+	if err := contain.Run(func() error { goesOn = u.turn(cut); return nil }); err != nil {
 		slog.Error("cannot work a ranking out ahead of an election; this is a bug in crest", "error", err)
 		u.study, u.hasPanicked = nil, true
 	}
+	return goesOn
 }
 
-func (u *Understudy) takeCopies(cut time.Time) {
+func (u *Understudy) turn(cut time.Time) (goesOn bool) {
 	if u.study == nil {
 		briefings := u.Briefings()
 		if len(briefings) == 0 {
-			return
+			return false
 		}
 		u.fleet, u.taken = u.Ledger.Fleet(), map[string]bool{}
 		u.study = rounds.NewUnderstudy(rounds.Config{
@@ -94,9 +97,7 @@ func (u *Understudy) takeCopies(cut time.Time) {
 			copies[m.ID], u.taken[m.ID] = data, true
 		}
 	}
-	if len(copies) > 0 {
-		u.study.Study(copies)
-	}
+	return u.study.Study(copies)
 }
 
 // drop needs the lock.

@@ -58,7 +58,9 @@ func (h *hub) studyBefore(election time.Duration) {
 				copies[p.ID], studied[p.ID] = data, true
 			}
 		}
-		h.understudy.Study(copies)
+		for h.understudy.Study(copies) && w.reachesSuccessor() { // It may be elected between two turns.
+			copies = nil
+		}
 	}
 	w.after(election/2, study)
 	w.after(election*9/10, study)
