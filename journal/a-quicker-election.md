@@ -21,10 +21,12 @@ All runs are `crest-bench run --virtual --hubs 3 --photo-share 0`, where computi
 
 | Change | Gain alone |
 |---|---|
-| **Soundings.** While a ranking is due, the successor asks for its pre-vote a round trip before its timeout. The voter holds the request until it too has heard nothing, for the timeout less one way. | A region of 60 cloudlets, with 1% loss between hubs and eleven failovers: the lead began after 2.36 s in ten and 2.56 s in one. Before, it was 2.96 s in most, and up to 3.6. The median ranking fell from 3.90 to 3.20 s. |
-| A voter holds a request that is a little early, and gives up on its leader when it is asked. Before, it said no until its own turn, 150 ms later. | For near hubs. It is the whole of their gain: see the end. |
+| **Soundings.** While a ranking is due, the successor asks for its pre-vote a round trip before its timeout. The voter holds the request until it too has heard nothing, for the timeout less one way. | A region of 60 cloudlets, with 1% loss between hubs and eleven failovers: the lead began after 2.36 s in ten and 2.56 s in one. Before, it was 2.96 s in most, and up to 3.6. The median ranking fell from 3.90 to 3.20 s. The worst rose from 4.5 to 6.3 s, in one commit of 3.9 s, most likely for lost packets. |
+| A voter holds a request that is a little early, and gives up on its leader when it is asked. Before, it said no until its own turn, 150 ms later. | A daily fleet of 24, with near hubs and eight failovers: the median ranking fell from 1.06 to 0.93 s. The worst stayed at 1.2 s. |
 | Pre-votes, votes and the first entry go on two connections at once. | Not measured alone. By arithmetic, 6% of elections lost a packet, and now 0.1% lose both of a pair. |
 | A voter that has backed a candidate does not go back to a leader that wakes, and a candidate repeats a refused request. | See the pauses below. |
+
+With the changes to the commit that landed meanwhile, that region's failovers took 2.85 s, and 3.05 s at worst.
 
 No safety rests on any of this. Raft still stands and votes only after its own timeout, and the gate's checks for lost disks come before a sounding as before any pre-vote.
 One shortcut was turned down: marking a vote as a transfer, so that Raft grants it at once. A heartbeat could slip in between the gate's check and Raft's, and the vote would then end a lease.
