@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/photo"
 )
@@ -78,13 +79,19 @@ func (g *Gallery) copyFrom(network *peers.Network, hub string) (progressed bool)
 	return progressed
 }
 
+// lackingParts begins with the board's previews, which would else wait behind thousands of the districts'. The others are newest first.
 func (g *Gallery) lackingParts() (parts []part) {
+	isNamed := map[photo.ID]bool{}
 	lacks := func(id photo.ID, size int) {
-		if have := g.files.size(id); have < size && g.hasRoomFor(id) {
-			parts = append(parts, part{id, have})
+		if have := g.files.size(id); have < size && g.hasRoomFor(id) && !isNamed[id] {
+			parts, isNamed[id] = append(parts, part{id, have}), true
 		}
 	}
-	for _, item := range slices.Backward(g.unfinished()) {
+	unfinished := g.unfinished()
+	if slices.Reverse(unfinished); len(unfinished) > 1 {
+		unfinished = append(g.onTheBoard(), unfinished...)
+	}
+	for _, item := range unfinished {
 		lacks(item.Photo.ID, item.Photo.Size)
 	}
 	if older := parts[min(len(parts), newestParts):]; len(older) > newestParts {
@@ -97,4 +104,24 @@ func (g *Gallery) lackingParts() (parts []part) {
 		}
 	}
 	return parts
+}
+
+// onTheBoard gives the photos of the latest ranking's own events: the first of each, then the second, and so on.
+func (g *Gallery) onTheBoard() []*ledger.Item {
+	latest := g.ledger.Latest()
+	if latest == nil {
+		return nil
+	}
+	m, err := g.members(latest)
+	if err != nil {
+		return nil
+	}
+	var byPlace [photo.PerEvent][]*ledger.Item
+	for _, e := range latest.Events {
+		for i, item := range g.firstPhotos(m.Photos(numberOf(e.ID))) {
+			place := min(i, photo.PerEvent-1) // Hidden ones are among them.
+			byPlace[place] = append(byPlace[place], item)
+		}
+	}
+	return slices.Concat(byPlace[:]...)
 }
