@@ -11,7 +11,7 @@ import (
 // the terminals and the ledger with those, so they let them go first. And a pass looks only at those that can have changed.
 
 const (
-	// The board's first photos have the links to themselves for up to boardFirstFor after an epoch's first ranking.
+	// The board's first photos have the links to themselves for up to boardFirstFor after an epoch's first ranking, or twice that if one is on its way.
 	boardFirstFor = 4 * time.Second
 	// A pass is followed by a rest, in which news is gathered: restPerSearch for each search that it has picked for, and restPerSleeper for the others.
 	restPerSearch, restPerSleeper = 100 * time.Microsecond, 5 * time.Microsecond
@@ -41,8 +41,12 @@ func (p *plan) takeStock(now time.Time, h *holder, news photo.Stock) bool {
 
 // inTurn leaves out the searches that are to let the board's go first.
 func (p *plan) inTurn(now time.Time, searches []*search) []*search {
-	isBare := func(s *search) bool { return !s.photosOnly && len(s.shown.photos) == 0 }
-	if now.Sub(p.rankedAt) >= boardFirstFor || !slices.ContainsFunc(p.current, isBare) {
+	since := now.Sub(p.rankedAt)
+	goesFirst := func(s *search) bool {
+		isComing := len(p.transfers.byEvent[s.event]) > 0
+		return !s.photosOnly && len(s.shown.photos) == 0 && (since < boardFirstFor || isComing)
+	}
+	if since >= 2*boardFirstFor || !slices.ContainsFunc(p.current, goesFirst) {
 		return searches
 	}
 	return slices.DeleteFunc(searches, func(s *search) bool { return s.photosOnly && len(p.transfers.byEvent[s.event]) == 0 })

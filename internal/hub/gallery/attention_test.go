@@ -18,9 +18,10 @@ func (s *sim) publishRows(epoch int64, events int) {
 }
 
 func TestDistrictsRowsLetTheBoardsFirstPhotoGoFirstButNotForLong(t *testing.T) {
-	for _, boardHasOne := range []bool{true, false} {
+	// The board's one photo comes at once, after 5 s, in minutes, or does not exist.
+	for kbps, wait := range map[float64]time.Duration{64: boardFirstFor, 22: 2 * boardFirstFor, 1: 2 * boardFirstFor, 0: boardFirstFor} {
 		s := newSim(t, 1, uplinks(4, 64)...)
-		if boardHasOne {
+		if s.cloudlets[0].kbps = kbps; kbps > 0 {
 			s.giveNew(0, 0, 1)
 		}
 		for row := range 3 {
@@ -28,10 +29,10 @@ func TestDistrictsRowsLetTheBoardsFirstPhotoGoFirstButNotForLong(t *testing.T) {
 		}
 		s.step()
 		s.publishRows(1, 4)
-		for start := s.now; len(s.shots(0)) == 0 && s.now.Sub(start) < boardFirstFor; s.step() {
+		for start := s.now; len(s.shots(0)) == 0 && s.now.Sub(start) < wait; s.step() {
 			for _, transfer := range s.plan.transfers.all {
 				if transfer.event > 0 {
-					t.Fatalf("after %v, a row's photo travels while the board has none", s.now.Sub(start))
+					t.Fatalf("at %v kbps, after %v, a row's photo travels while the board has none", kbps, s.now.Sub(start))
 				}
 			}
 		}

@@ -18,7 +18,7 @@
 // # What is shown, and when
 //
 // Every ranked event gets its first photo before any event gets a second, and past rankings come last. Districts' rows
-// wait up to 4 s for the board's first photos. Transfers pause around an
+// wait up to 8 s for the board's first photos. Transfers pause around an
 // epoch's end: for about 2 s, or 16 s behind a shared terminal.
 //
 // Only a cloudlet knows whether its report was corrected or taken back. So a photo or text in doubt shows only once the cloudlet
