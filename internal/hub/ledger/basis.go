@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
@@ -22,12 +23,14 @@ type caches struct {
 	steps      *lru.Cache[uint64, *ranking.Step]
 	snapshots  *lately[uint64, *step.Snapshot]
 	bases      *lately[uint64, *step.Basis]
+	basing     *singleflight.Group
 	shown      *lru.Cache[*step.State, *catalog.Catalog]
 	forces     *lru.Cache[forceKey, Force]
 }
 
 func newCaches() (c caches) {
 	c.snapshots, c.bases = newLately[uint64, *step.Snapshot](16), newLately[uint64, *step.Basis](cachedMembers)
+	c.basing = new(singleflight.Group)
 	// These fail only for a size below one.
 	c.steps, _ = lru.New[uint64, *ranking.Step](2)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
@@ -109,6 +112,12 @@ func (l *Ledger) basisOf(index uint64) (*step.Basis, error) {
 	if b, ok := l.bases.Get(index); ok {
 		return b, nil
 	}
+	// All of a new ranking's first readers, and each core that sorts its photos, come here at once.
+	b, err, _ := l.basing.Do(number(index), func() (any, error) { return l.makeBasis(index) })
+	return b.(*step.Basis), err
+}
+
+func (l *Ledger) makeBasis(index uint64) (*step.Basis, error) {
 	record, err := l.Step(index)
 	if err != nil {
 		return nil, err
