@@ -36,6 +36,11 @@ The two links that had healed by the cut were counted in both. The earlier start
 
 **What is left.** A stall that begins in the last 2.4 s still costs the longer wait. That is 12% of cuts.
 
+## A slow link's spare pieces
+
+With the check, the next run at full size had its last push after 1.38 s in both of its first epochs, each time from one healthy slow link. The push before came after 1.13 and 1.17 s.
+A link that has lately met a queue held its spare pieces back for 0.4 s, and two of 100 slow links lose a first piece at each cut. A large fleet's distant link now sends them at once: after 30 ms, where it took 430 (`lane.TestADistantLinkOfALargeFleetSendsItsSparePiecesAtOnce`).
+
 ## What else was tried for the last answers
 
 At full size in virtual time, the last healthy answer comes after 1.02 to 1.08 s, against a limit of 0.95. It is a slow link's of five to seven votes, or another link's whose first piece was lost.

@@ -212,7 +212,9 @@ func (s *sender) cut(now time.Time, size int) *flight {
 		} else {
 			spread := s.spread(crowd)
 			f.encode(now, s.choose(size), max(spareSpan, spread/2))
-			f.pause = max(min(crowd.Queue, sparePause), upTo(spread))
+			if isAwaitedByFleet := crowd.Fleet > 0 && spread == 0; !isAwaitedByFleet {
+				f.pause = max(min(crowd.Queue, sparePause), upTo(spread))
+			}
 		}
 	} else {
 		f.send(now, 1, size)
