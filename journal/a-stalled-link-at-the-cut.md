@@ -39,7 +39,7 @@ The two links that had healed by the cut were counted in both. The earlier start
 ## A slow link's spare pieces
 
 With the check, the next run at full size had its last push after 1.38 s in both of its first epochs, each time from one healthy slow link. The push before came after 1.13 and 1.17 s.
-A link that has lately met a queue held its spare pieces back for 0.4 s, and two of 100 slow links lose a first piece at each cut. A large fleet's distant link now sends them at once: after 30 ms, where it took 430 (`lane.TestADistantLinkOfALargeFleetSendsItsSparePiecesAtOnce`).
+That time fits a lost first piece, though no packet was traced there. A link that has lately met a queue held its spare pieces back for 0.4 s, and two of 100 slow links lose a first piece at each cut. A large fleet's distant link now sends them at once: after 30 ms, where it took 430 (`lane.TestADistantLinkOfALargeFleetSendsItsSparePiecesAtOnce`).
 
 ## What else was tried for the last answers
 

@@ -13,13 +13,14 @@ The answers at the cut overflowed too. They had 155 bytes each, where [the line 
 - **Votes go ahead.** A quiet cloudlet with three or more unsent votes sends them 3 to 8 s before the cut, at a moment of its own. They then go without spare pieces, and the affirmation is short. Before, it took eight votes, and all went 1.5 s before the cut, or not at all on a fast link.
 - **A long write to another hub leaves the links a third of the line,** while they have anything but photos to send. From just before a cut until its commit, nothing yields. At first it did so then for a ranking's own messages ("Leave the links a third of the line beside a long entry"). But a new leader's calls to the fleet count as those, and a failover took 4.78 s in place of 4.50.
 
-One run each. The last two had no violation, and the first was ended before its check. Seconds are from the cut.
+One run each. The first was ended before its check, and the others had no violation. The last also has the faster commits of that day. Seconds are from the cut.
 
 | | Epoch 1: 90% heard; the last | Read, with every healthy cloudlet: epoch 1 | Epoch 2 | Epoch 3 | Learn committed: epoch 1, 2 |
 |---|---|---|---|---|---|
 | Before | 0.95; 1.72 | 3.00 | 7.00 | 4.97, as a revision | -13.3, -7.3 |
 | Votes go ahead | 0.53; 1.05 | 3.65 | 7.80 | Not run | -13.8, -7.7 |
-| And a third for the links | 0.53; 0.97 | **2.25** | **2.80** | **2.30** | -14.3, -6.5 |
+| And a third for the links | 0.53; 0.97 | 2.25 | 2.80 | 2.30 | -14.3, -6.5 |
+| **The same, but not while a ranking is due** | | **1.82** | **4.04** | **2.31** | Epoch 2: -3.3 |
 
 The first change gains nothing while the links starve. Its 3.65 s was a wait of 2.5 s for a stalled link, whose probes could not leave.
 
@@ -30,6 +31,6 @@ At full size, in the 0.5 s after a ranking was computed, the hubs had 99 KB of t
 
 ## What stands in the way
 
-- **Learn's entry.** It is committed 6.5 s before the cut here, and the second follower's copy then shares the line with the ranking's entry, which takes 1.7 s. At the peak and at full size it has about 0.7 MB for each follower. A little more load, and it ends after the cut.
+- **Learn's entry.** In the second epoch it is committed only 3 to 7 s before the cut. The second follower's copy then shares the line with the ranking's entry, which takes 1.7 to 2.8 s. At the peak and at full size it has about 0.7 MB for each follower. A little more load, and it ends after the cut.
 - **Busy cloudlets** were not tried with a full window, nor after a failover at this load. A window of over 4,096 votes is never quiet.
 - **The calls' frames** leave at the same moments in the whole fleet, and overflow the line at this load. That costs a cloudlet 410 bytes an epoch.
