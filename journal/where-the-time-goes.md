@@ -2,28 +2,29 @@
 
 ## The questions
 
-1. **Where does the whole region's time go, on real processes and in true epochs?** Only virtual time had had 2,000 cloudlets, and computing is free there. The live runs had 1,000, in epochs of 60 s.
-   2,000 cloudlets need 50 GB of their own, and wake in the same millisecond. On one machine they would queue for the hubs' cores, and that queue would hide the shares that are asked for.
+1. **Where does the whole region's time go, with real TCP and 1% loss between the hubs, over ten true epochs? And what do the fixes gain at that size?** It ran once before the fixes, once among them, and once after.
+   2,000 cloudlets need 50 GB, and wake at the same cut. On one machine they would queue for the hubs' cores, and that queue would hide the shares that are asked for.
    The smallest cluster for that is nine machines of 8 cores. Three have a hub on 4 cores, with its line and its client on the rest. Six have 333 cloudlets each.
-2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes nine machines too. Three of them ran on a second nine, beside the first question's run.
-3. **Do the new formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes three hubs, four cloudlets, a mirror and a client, of one or two cores each.
-4. **Does the first table still hold after the changes to failovers and to the first read?** It takes the nine again, with the same workload.
-5. **Where does the time go with real TCP and 1% loss between the hubs, over ten epochs, while districts return one by one? And what do the fixes gain at that size?**
-   It takes the same nine machines, for the same reason: once before the fixes, once among them, and once after.
-6. **Does five times the peak still fill the leader's line, and with what?** The nine again, for three epochs. Virtual time takes 10 GB and ten minutes for one epoch of the peak itself.
+2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes the nine too. Virtual time needs 10 GB and ten minutes for one epoch of the peak itself.
+3. **Do the formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes nine machines of one or two cores.
 
 ## The run
 
-It has the full size: 2,000 cloudlets, 300 districts, 200,000 reports an hour with all their photos, and three hubs 600 ms apart, each behind its line. 800 cloudlets are dark at the second and third cuts. The leader's site is lost for good at the sixth.
+It has 2,000 cloudlets, 300 districts, and 200,000 reports an hour with all their photos. Three hubs are 600 ms apart, each behind 10 Mbit/s in and 2 Mbit/s out, with a queue of 32 KiB.
+800 cloudlets go dark in the second epoch, and their districts return one by one, from the third to the seventh. The leader's site vanishes at the fourth and eighth cuts, for half an epoch.
 
 ```sh
-crest-bench generate region --case region --dark 0 --duration 40m --seed 700101
-RUN="region --start $START --epoch 5m --warmup 0 --epochs 7 --hubs 3 --hub-rtt 600ms --district-k 10 --photos photos --photo-share 1
-  --calls 0.005 --dark 0.4 --fail-leader lose --fail-every 6 --settle 60s --seed 700101 --cluster marisol --crest bin/crest --dir out"
+crest-bench generate region --case region --dark 0 --duration 55m --hub-queue-bytes 32768 --seed 790101
+RUN="region --start $START --epoch 5m --warmup 0 --epochs 10 --hubs 3 --district-k 10 --photos photos --photo-share 1 --calls 0.005
+  --dark 0.4 --dark-at 1.5 --dark-for 1 --dark-spread 4 --fail-leader vanish --fail-every 4 --settle 60s --seed 790101
+  --cluster marisol --crest bin/crest --dir out"
 crest-bench host $RUN --node h0             # and h1, h2
 crest-bench host $RUN --parts 6 --part 0    # up to 5
 crest-bench gather region records --crest bin/crest
 ```
+
+The network between the hubs' machines adds the 600 ms, and loses 1% each way. Linux's TCP (BBR) crosses it, in packets of 1,500 bytes. At each end the benchmark relays the stream across the hub's emulated line.
+So TCP meets the distance and the loss, but loses nothing in the line's queue. On one machine, `crest-bench run --hub-loss 0.01` has it meet all three.
 
 `gather` prints the phases, the shares and the last cloudlets. They come from three sources:
 
@@ -31,136 +32,103 @@ crest-bench gather region records --crest bin/crest
 - The emulator notes when each packet was sent, and when it arrived.
 - Every 5 ms, the benchmark reads each hub's CPU clock, its threads' states and its line's queues. It does the same for one cloudlet in twenty, around the cuts.
 
-The machines are virtual, and their hosts took 3% to 17% of their time. Their clocks differed by up to 0.1 s. `gather` corrects that for the cloudlets' packets, but not in a failover, and not between hubs. Links are emulated, and the photos are 1,024 synthetic ones.
+The hubs also wrote CPU profiles throughout. The machines' clocks were set by one of them, to about a millisecond, before each run. The cloudlets' links are emulated, and the photos are 1,024 synthetic ones.
+**The machines are virtual, and their hosts are busy,** so each table says how much of the leader's time its host took. Each build ran once.
 
 ## The limit
 
 **1.55 s.** A twentieth of the cloudlets are 900 ms away. The smallest push takes 30 ms more at 22 kbps. A commit takes a round trip to another hub, 600 ms, and about 20 ms on the line. Computing and reading count as nothing.
 All pushes together fill the leader's line for about 0.5 s, which fits within the slow links' 0.9 s.
 
-With the site lost, the limit is the same if a hub could know of the loss after one missed heartbeat: 0.3 s, a vote of 0.6 s, and the commit. No safe timeout is that short. With today's election of 3.0 s, it is **3.6 s**.
+With the site lost, the limit is the same if a hub could know of the loss after one missed heartbeat: 0.3 s, a vote of 0.6 s, and the commit. No safe timeout is that short.
 
-## The first table: 8af6d622
+The goals are a median of 2 s, a worst of 3 s, and 5 s with the site lost.
 
-No violation was found in 116,667 reports, 21 rankings and 6,000 of districts. [The independent count](independent-count.md) agreed with every one. Times are seconds after the cut. Three figures are half of the machines, 90%, and the last.
+## Before the fixes: 2ba0398e
 
-| Epoch | 1 | 2, dark | 3, dark | 4, all back | 5 | 6, site lost | 7, two hubs |
-|---|---|---|---|---|---|---|---|
-| **First read of a ranking with every healthy cloudlet** | **2.17** | **2.15** | **2.69** | **3.06** | **3.61** | **6.01** | **3.54** |
-| Times the limit of 1.55 s | 1.4 | 1.4 | 1.7 | 2.0 | 2.3 | 3.9 | 2.3 |
-| Learn: evidence in, from a cut at -35 | -34.6, -34.0, -29.5 | -34.6, -34.4, -30.3 | -34.6, -34.2, -29.7 | -34.6, -34.0, -29.1 | -34.6, -34.1, -29.3 | -34.5, -34.0, -28.0 | -34.5, -34.0, -21.0 |
-| Learn: computed; committed | -29.4; -26.8 | -28.3; -26.1 | -28.8; -26.6 | -28.6; -24.7 | -26.1; -23.2 | -23.7; -21.0 | -20.7; -18.1 |
-| Cut made, first packet sent | 0.05, 0.11, 0.23 | 0.02, 0.04, 0.11 | 0.02, 0.06, 0.34 | 0.04, 0.16, 0.38 | 0.05, 0.14, 0.45 | 0.11, 0.20, 0.57 | 0.09, 0.16, 0.39 |
-| A new leader | | | | | | 3.00 | |
-| Push, or its copy, taken in | 0.39, 0.47, 1.20 | 0.35, 0.40, 1.06 | 0.36, 0.41, 1.20 | 0.39, 0.55, 1.27 | 0.43, 0.51, 1.25 | 3.10, 3.16, 4.15 | 0.42, 0.55, 1.33 |
-| Pulls | none | none | none | none | none | none | none |
-| Ranked | 1.28 | 1.32 | 1.79 | 1.53 | 1.89 | 4.40 | 1.62 |
-| Committed | 2.17 | 2.12 | 2.62 | 2.53 | 2.94 | 5.42 | 2.64 |
-| Read at the second hub; the third | 2.63; 2.75 | 2.55; 2.92 | 3.13; 3.15 | 3.21; 3.77 | 3.83; 4.39 | 6.46 | 4.54 |
-| All 300 districts read: second hub; third | 2.95; 3.07 | 2.96; 4.35 | 3.59; 3.71 | 3.76; 4.37 | 4.31; 5.48 | 7.19 | 5.55 |
+No violation was found in 166,667 reports, 154 rankings and 45,300 of districts. [The independent count](independent-count.md) agreed with every one. Times are seconds after the cut.
 
-The goals are a median of 2 s, a worst of 3 s, and 5 s with the site lost. **All three are missed:** 2.9, 3.6 and 6.0 s, and with every district 3.4 s at the median and 6.3 s at worst.
-The 800 dark cloudlets came back between two cuts. Seven revisions took them in: 12% after 5 s, 69% after 9 s, 90% after 12 s, and the last after 29 s.
+| Epoch | 1 | 2 | 3 | 4, site lost | 5 | 6 | 7 | 8, site lost | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cloudlets in the ranking | 1,999 | 1,200 | 1,324 | 1,536 | 1,685 | 1,931 | 2,000 | 1,999 | 1,997 | 1,999 |
+| Learn committed | -27.0 | -25.0 | -26.5 | -23.7 | -23.8 | -20.4 | -19.3 | -20.6 | -22.4 | -22.9 |
+| A new leader | | | | 3.12 | | | | 2.84 | | |
+| Pushes taken in: half | 0.47 | 0.44 | 0.45 | 3.21 | 0.48 | 0.48 | 0.49 | 2.89 | 0.48 | 0.47 |
+| 90% | 0.61 | 0.54 | 0.56 | 3.24 | 0.66 | 0.58 | 0.66 | 2.92 | 0.65 | 0.57 |
+| The last | 1.22 | 1.12 | 1.17 | 3.25 | 1.23 | 1.22 | 1.42 | 2.98 | 1.41 | 1.11 |
+| Ranked | 1.76 | 1.43 | 1.77 | 6.66 | 2.12 | 1.86 | 2.55 | 5.60 | 2.75 | 1.40 |
+| Committed | 2.67 | 2.25 | 2.68 | 7.64 | 3.11 | 2.94 | 3.82 | 6.63 | 3.78 | 2.41 |
+| **First read, with every healthy cloudlet** | **2.68** | **2.31** | **2.94** | **7.96** | **3.65** | **3.65** | **4.97** | **7.52** | **4.63** | **3.23** |
+| Times the limit | 1.7 | 1.5 | 1.9 | 5.1 | 2.4 | 2.4 | 3.2 | 4.9 | 3.0 | 2.1 |
+| Read at the last hub that is up | 3.11 | 3.04 | 3.40 | 8.10 | 3.84 | 4.39 | 5.25 | 7.55 | 5.15 | 3.58 |
+| All 300 districts read there | 3.90 | 3.83 | 4.52 | 9.80 | 5.05 | 6.17 | 7.54 | 8.66 | 6.65 | 4.76 |
+| A first photo for all of the top 25 | 15.8 | 2.3 | 2.9 | 8.0 | 3.6 | 3.6 | 5.0 | 7.5 | 4.6 | 3.2 |
+| Healthy cloudlets that the first ranking lacked | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Revisions | 2 | 28 | 40 | 26 | 33 | 13 | 1 | 2 | 4 | 2 |
+| The leader's CPU-s | 94 | 82 | 226 | 258 | 744 | 651 | 123 | 130 | 169 | 124 |
+| Of that, in answering HTTP | 41 | 23 | 61 | 63 | 123 | 116 | 17 | 48 | 50 | 38 |
+| The busier follower's CPU-s | 47 | 50 | 96 | 112 | 157 | 149 | 29 | 72 | 67 | 66 |
+| The host's share of the leader's machine, around the cut | 8% | 1% | 4% | 19% | 7% | 3% | 1% | 0% | 4% | 0% |
+
+**All three goals were missed:** 3.2 s at the median of steady epochs, 5.0 s at worst, and 8.0 s with the site lost. The whole fleet started at once, and its first ranking came 90 s late: each cloudlet was sent 12.4 KB, 25 MB in all.
+
+HTTP is mostly the benchmark's client, and the rest is the hubs' calls to each other. The client reads all 300 districts of every revision at every hub, and reads those that lack a photo again each second for a minute.
+That was about 60% of a follower's CPU, and 14% to 44% of the leader's, without the garbage that it made. So **the leader's CPU was mostly crest's own**: in epoch 5 about 19 CPU-s for each revision. A hub reached 3.05 GB.
 
 | Single requests | How many | Typical | Slowest 1% | Worst |
 |---|---|---|---|---|
-| A receipt | 104,513 | 5 ms | 217 ms | 3.4 s |
-| A receipt with photos | 12,154 | 10 ms | 254 ms | 1.7 s |
-| A call, from its receipt to the board | 452 | 1.6 s | **8.5 s** (goal 5) | 25.4 s |
-| A page's request at a hub, of nine kinds | 2,432 | 6 ms | 90 ms | 1.3 s |
-| An event's reports, fetched from its cloudlets | 54 | 3.3 s | | 4.4 s |
-| Every one of the top 25 shows a photo; three | 7 epochs | 6.0; 14.6 s | | 19.0; 24.5 s |
-| A district's row shows its first photo | 7,608 | 4.5 s | over 60 s, in 149 rows | |
+| A receipt | 166,667 | 5 ms | 198 ms | 1.9 s |
+| A call, from its receipt to the board | 663 | 1.7 s | **67 s** | 91 s |
+| A district's row shows its first photo | 11,505 | 5.3 s | over 60 s, in 219 rows | |
+
+21 of the slow calls waited for the fleet's start. After the second failover, calls took 15 to 30 s at first, and 6 to 8 s for 100 s more.
 
 ### What the machines did, until 90% of the pushes were in
 
-| | Steady epochs, 0.40 to 0.55 s | Site lost, 3.16 s |
+| | Steady epochs, 0.54 to 0.66 s | Site lost, 2.9 and 3.2 s |
 |---|---|---|
-| Cloudlets: computing | 0.8% to 0.9% | 0.6% |
-| On disk | 0% to 0.6% | 0% |
-| Not yet sending. Beyond the two rows above, that is the queue for a shared core | 6% to 14% | 4% |
-| Sending, or in a line's queue | 4% to 8% | in the last row |
-| Waiting for the distance | 56% to 77% | 11% |
-| Waiting for other cloudlets | 12% to 26% | 2% |
+| Cloudlets: computing | 0.6% to 0.9% | 0.5% |
+| On disk | 0% to 0.8% | 0% |
+| Not yet sending: the [scattering](scattering-the-answers.md), and the queue for a shared core | 22% to 24% | 4% |
+| Sending, or in a line's queue | 2% to 4% | in the last row |
+| Waiting for the distance | 48% to 58% | 11% |
+| Waiting for other cloudlets | 19% to 27% | 1% |
 | Waiting for the election | | 84% |
-| The leader: computing, of its 4 cores | 18% to 45% | 9% |
-| On disk | 0% to 0.4% | 0.2% |
-| Its line is sending: in; out | 25% to 39%; 22% to 44% | 28%; 2% |
-| No thread runs: it waits for pushes, or for its election | 38% to 67% | 67% |
+| The leader: computing, of its 4 cores | 20% to 57% | 10% to 12% |
+| On disk | 0% to 0.9% | 0.3% |
+| Its line is sending: in; out | 16% to 34%; 36% to 46% | 26% to 34%; 3% |
+| No thread runs | 28% to 50% | 43% to 63% |
 
-The leader's rows overlap. From the ranking to the commit, it waited 55% to 79% of the time for the other hubs, and its line sent for 27% to 64%. No machine was busy. **They mostly waited, and mostly for distance.**
+The leader's rows overlap. No machine was busy. **They mostly waited, and mostly for distance.**
 
 ### Why the last were last
 
 | Part | s | Why |
 |---|---|---|
-| From 90% of the pushes to the last | 0.65 to 0.8 | A slower link. Of the last five in six epochs, 27 of 30 are 900 ms away at 22 kbps. Two others lost a packet, and one is not explained. Up to 0.4 s is the test's own: 333 cloudlets wake at once on 8 cores. |
-| Giving up, in epochs 3 and 5 | 0.2 to 0.3 | A fault. Two or three links were stalled, and the leader waited until 1.39 and 1.53 s. |
-| Ranking | 0.09 to 0.4 | Work, on 1.3 to 2 cores. It grows as the window fills. |
-| The commit | 0.8 to 1.05 | 0.6 s is distance. The rest is the entry's bytes at 2 Mbit/s, and encoding them. |
-| The first read | 0.01 to 0.9 | Work, and a surprise. See below. |
-| The election | 3.0 | Waiting: the timeout, a pre-vote and a vote. |
-| The last copy in the failover | 1.0 | A fault. One slow link lost two packets, so the new leader had to call it. |
+| From 90% of the pushes to the last | 0.54 to 0.77 | A slower link. Of the last five in eight epochs, 34 of 40 are 900 ms away at 22 kbps. The other six lost a packet. A slow link that also lost one came at up to 1.42 s. |
+| Giving up, in six of eight epochs | to 1.37 and up to 1.63 | A fault. The leader waited for a stalled or late link, and then began its step again. |
+| From the last push to the ranking | 0.3 to 1.3 | Work, with that wait. It took 0.4 to 3.4 CPU-s, and grew with the window. |
+| The commit | 0.8 to 1.3 | 0.6 s is distance. BBR paced each of the hubs' connections at about 550 kbps, since they never have enough to send for it to learn of more. So 10 KB cost 0.15 s, where the line needs 0.04. |
+| The first read | 0.01 to 1.15 | Work. The first reader sorts the window's photos under the new events, while 2,000 stand-ins label their reports. |
+| The election | 2.8 and 3.1 | Waiting: the timeout, a pre-vote and a vote. |
+| The new leader's ranking | 2.6 and 3.4 | Work: 7.6 and 10.3 CPU-s, with no pause. It answers for 2,000 stand-ins while it takes in 2,000 links. |
 
-**The first read waits, if there are photos.** A ranking's reply names its photos, so its first reader sorts every photo of the window under the new ranking's events. On a ledger with 681 photos, that took 45 to 90 µs each, on one core.
-At the leader it competed for the cores, which are full for up to 3 s after a commit. In a profile of such seconds, the stand-ins took the largest part. So from the fourth epoch on, the leader answered 1.0 to 1.9 s after its own commit, and the followers were first. Without photos, a read takes 10 to 40 ms.
-No run in virtual time could have shown this. The first guess was that each waiting reader built the scheme anew, but that takes 30 ms, under a lock.
+## Earlier runs
 
-### Costs
+Two runs of seven epochs had TCP that lost nothing, and a queue of 256 KiB. All 800 dark cloudlets returned at once.
 
-| | Goal | Measured |
+| Commit | Steady epochs, s | Site lost |
 |---|---|---|
-| The leader's CPU in each epoch | 15 s | **35, 83, 70, 175, 116, 184 and 171 s** |
-| A follower's | | 13 to 72 s |
-| A hub's memory | | 1.7 GB |
-| A hub's disk, with photos | 1 MB an epoch without | 93 MB after seven epochs, 8 of them the gallery's |
-| A cloudlet's memory, median and worst | 25 MB | 24.8 and **42.9 MB** |
-| Bytes per cloudlet and epoch, with photos | | 14.1 KB |
+| 8af6d622 | 2.2, 2.2, 2.7, 3.1, 3.6, 3.5 | 6.0 |
+| c0dae515 | 2.2, 2.3, 3.1, 3.2, 4.5, 3.5 | 7.8 |
 
-The CPU includes the benchmark's client. It reads all 300 districts of every revision at every hub, and reads those that lack a photo again each second for a minute. A follower's figure is mostly that. The fourth epoch has the seven revisions.
-
-## The second table: c0dae515
-
-The workload, the flags and the sizes were the same, on nine new machines. Three things had changed. A new leader waits for fewer links, a ranking's photos are sorted on all cores (59102984), and districts rank about 12% more rows.
-Again no violation was found, in 21 rankings and 6,000 of districts, with the independent count. **It was no faster, and its worst epochs were slower.**
-
-| Epoch | 1 | 2, dark | 3, dark | 4, all back | 5 | 6, site lost | 7, two hubs |
-|---|---|---|---|---|---|---|---|
-| **First read of a ranking with every healthy cloudlet** | **2.20** | **2.31** | **3.05** | **3.21** | **4.46** | **7.83** | **3.47** |
-| Times the limit of 1.55 s | 1.4 | 1.5 | 2.0 | 2.1 | 2.9 | 5.1 | 2.2 |
-| Learn: evidence in | -34.6, -34.0, -30.2 | -34.6, -34.4, -30.7 | -34.6, -34.3, -30.7 | -34.6, -34.1, -30.3 | -34.6, -34.1, -30.5 | -34.5, -34.0, -28.0 | -34.5, -34.1, -28.0 |
-| Learn: computed; committed | -29.5; -27.6 | -28.4; -26.2 | -29.9; -27.6 | -27.4; -23.4 | -26.7; -23.7 | -26.2; -23.4 | -24.4; -21.7 |
-| Cut made, first packet sent | 0.04, 0.09, 0.20 | 0.02, 0.06, 0.18 | 0.05, 0.11, 0.25 | 0.07, 0.11, 0.24 | 0.05, 0.12, 0.23 | 0.05, 0.12, 0.38 | 0.05, 0.10, 0.23 |
-| A new leader | | | | | | 3.01 | |
-| Push, or its copy, taken in | 0.39, 0.46, 1.15 | 0.37, 0.43, 1.04 | 0.39, 0.47, 1.13 | 0.40, 0.51, 1.23 | 0.40, 0.49, 1.30 | 3.14, 3.17, 3.17 | 0.39, 0.49, 1.08 |
-| Pulls | none | none | none | none | none | none | none |
-| Ranked | 1.25 | 1.34 | 1.81 | 1.59 | 2.47 | 5.23 | 1.47 |
-| Committed | 2.19 | 2.14 | 2.69 | 2.60 | 3.62 | 7.03 | 2.47 |
-| Read at the second hub; the third | 2.59; 2.74 | 2.69; 2.92 | 3.23; 3.30 | 3.29; 3.72 | 4.84; 5.18 | 9.01 | 3.50 |
-| All 300 districts read: second hub; third | 3.07; 3.12 | 3.08; 3.90 | 3.79; 3.97 | 3.70; 5.71 | 6.05; 6.36 | 10.84 | 4.79 |
-
-| | Typical | Slowest 1% | Worst |
-|---|---|---|---|
-| A receipt; with photos | 5; 9 ms | 208; 230 ms | 1.9; 0.7 s |
-| A call, to the board | 1.7 s | **7.4 s** | 25.7 s |
-| A page's request | 6 ms | 101 ms | 0.8 s |
-| An event's reports | 3.4 s | | 13.9 s |
-
-Until 90% of the steady pushes were in, cloudlets computed for under 1% of the time, and were on disk for up to 0.4%. They were not yet sending for 7% to 14%, sent for 5% to 7%, and waited 60% to 71% for the distance and 15% to 19% for others.
-The leader used 19% to 35% of its cores, and its line sent for 19% to 36% inward and 22% to 41% outward. Of the last five in six epochs, 29 of 30 were slow links. The leader's CPU was 34 to 193 s an epoch, its memory 1.9 GB, and a cloudlet's 24.8 MB, at worst 29.2.
-
-- **The failover's tail of links is gone.** Every copy was there when the new leader began, where the first run waited 1 s for one.
-- **The failover was slower all the same, on a slower machine.** From the last copy to the ranking, the leader computed without a pause: 5.3 CPU-s in 2.1 s, against 4.3 in 1.2 s before. The commit took 1.8 s, against 1.0.
-  In the 20 s around that cut, the host took 25% of that machine's time, and in the first run 2%. So one run of each cannot say whether the code got faster or slower. Both show that a new leader's cores are a limit: it answers for 2,000 stand-ins while it takes in 2,000 links.
-- **In epoch 5 the leader's line out was full** for 2 s after the pushes, and ranking took 1.2 s. What filled it is not traced. The change that repeats unacknowledged answers is a suspect.
-- **Sorting photos on all cores gained little or nothing.** In epochs 2, 3, 4, 5 and 7 the leader answered 0.17, 0.37, 1.12, 1.22 and 1.03 s after its commit. Before, it was 0.03, 0.07, 1.24, 1.44 and 1.90 s. The first read at any hub is no earlier.
-  So the sort is at most part of that wait. It comes only with photos, and grows with the window. The next step is a profile of the second after a commit, with photos.
-
-The changes to rounds and links after c0dae515 were not run at this size. All runs in this file took 179 core-hours.
+- **The larger queue hid a bug.** With 32 KiB, first rankings [lacked up to 74 healthy cloudlets](bugs/bug-spares-overflow-the-hubs-line.md). The generator still declares 256 KiB unless it is told otherwise, and the first try of the run above had to be started again for that.
+- **Virtual time cannot show the first read's wait,** since computing is free there. The first guess was that each reader built the scheme anew, but that takes 30 ms. The second was to sort the photos on all cores, which gained nothing.
+- **One run cannot tell two builds apart by a second.** The host took 25% of the new leader's time in the second run, and 2% in the first.
 
 ## The limits
 
-These ran at 8af6d622, without photos, for three epochs, with the site lost at the third cut. **No ranking was wrong, and no report was lost, in any of them.** An epoch of 150 s holds five minutes' reports, so it doubles the load on each line.
+These ran at 8af6d622, with TCP that lost nothing, without photos, for three epochs, with the site lost at the third cut. **No ranking was wrong, and no report was lost, in any of them.** An epoch of 150 s holds five minutes' reports, so it doubles the load on each line.
 
 | What is harder | Epoch | First; second; site lost, s | The leader's line out, in the longest wait | Its CPU then, of 4 cores | Its memory |
 |---|---|---|---|---|---|
@@ -180,18 +148,6 @@ The seeds are 700105, 700110, 700130 and 700120. The independent count checked 1
   It is paid when a whole fleet is new. The hub then published the newest ranking and every older one within 46 s. That start spoilt both steady epochs, so a settled fleet of 5,000 is not measured.
 - **Hostile traffic with a return just before the cut: many exchanges.** 800 cloudlets brought reports that Learn had not seen. The ranking took 11 exchanges, 3 restarts and 1,706 pulls, and the leader computed on two cores throughout. It waited for cloudlets that had only just come back.
   The same traffic took 2.5 s in the epoch before. The two causes were not run apart.
-
-## What stands in the way
-
-| Gap | Worth | The measurement | What would close it |
-|---|---|---|---|
-| The slow links and the hubs' distance | 1.55 s | The limit | Nothing, short of leaving those links out, or publishing before the commit |
-| The commit's bytes, and ranking | 0.3 to 0.8 s | The line sends for up to 64% of the commit | A draft that is nearer to the step |
-| Photos in the first read | up to 0.9 s | The read follows the commit by 10 to 40 ms without photos | Not known: sorting them on all cores did not. Perhaps sorting them when Learn commits, 20 s earlier |
-| The election | 2.1 s above a vote's own time | The cloudlets wait 84% of the time for it | A shorter timeout, at the risk of needless elections |
-| A new leader's work | 1.2 to 2.1 s | Its threads never paused between the copies and the ranking | Have the successor run the stand-ins before it is elected, and welcome links afterwards |
-| The line out | 5 to 70 s, from five times the peak | 82% to 94% busy, beside idle cores | Keep more cloudlets quiet, or send through all three hubs' lines |
-| A new fleet's frames | 2 minutes, once | 12.4 KB to each of 2,000 | Send a quiet cloudlet only its own site, or put the frame in its settings |
 
 ## Power cuts
 
