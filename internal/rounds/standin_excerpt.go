@@ -57,6 +57,7 @@ func (s *standIn) followExcerpt(t *Task, window *tally.Window) {
 func (s *standIn) sendExcerpt(excerpt tally.Excerpt, update func(from, to entries.Set) *message.Update) int {
 	was := s.log.excerpt.Entries
 	if s.log.excerpt.Excerpt = excerpt; slices.Equal(excerpt.Entries, was) {
+		s.log.excerpt.Entries = was // It stays nil until one is sent, since the cloudlet may hold anything.
 		return 0
 	}
 	s.unsent.Excerpt = update(was, excerpt.Entries)
