@@ -23,6 +23,8 @@ type attention struct {
 	rankedAt, listedAt time.Time
 	// stirred has the events whose photos were listed since the last pass.
 	stirred map[uint64]bool
+	// likely has the events of the last forecast.
+	likely map[uint64]bool
 	// rest is how long the next pass must wait.
 	rest time.Duration
 }

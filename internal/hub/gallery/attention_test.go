@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 )
 
 // publishRows ranks event 0 on the board, and the others as districts' rows.
@@ -96,5 +97,21 @@ func TestARowWaitsLongerThanTheBoardForTheFirstList(t *testing.T) {
 	}
 	if s.run(stockWait); row.photosAsked != 2 {
 		t.Errorf("in the end the row asks %d holders", row.photosAsked)
+	}
+}
+
+func TestOnlyARowThatMayReachTheBoardFetchesFromAGuess(t *testing.T) {
+	s := newSim(t, 1, uplinks(1, 512)...)
+	s.publishRows(1, 3)
+	s.run(2 * boardFirstFor)
+	s.expect(0, 2)
+	const afterTheCut = 1<<32 + 100
+	guess := photo.Stock{Through: afterTheCut + 2}
+	for row := range uint64(2) {
+		guess.Changes = append(guess.Changes, photo.Change{Event: 1 + row, Fresh: []photo.Original{{Seq: afterTheCut + row, Digest: uint32(1 + row)}}})
+	}
+	s.plan.takeStock(s.now, s.plan.holders["p0"], guess)
+	if starts := s.plan.next(s.now).starts; len(starts) != 1 || starts[0].event != 2 {
+		t.Errorf("%d transfers start, and only the one for row 2 should", len(starts))
 	}
 }

@@ -25,12 +25,14 @@ type need struct {
 	*search
 	ahead  bool
 	places int
+	// takesGuesses is false for a district's row that is unlikely to reach the board. Its photos would hold up those on their way to the other hubs.
+	takesGuesses bool
 	// picks are the previews that the event has or will get.
 	picks []photo.Offer
 }
 
 func (p *plan) need(s *search, ahead bool, places int) *need {
-	n, shown := &need{search: s, ahead: ahead, places: places}, s.shown.photos
+	n, shown := &need{search: s, ahead: ahead, places: places, takesGuesses: !s.photosOnly || p.likely[s.event]}, s.shown.photos
 	if ahead {
 		shown = s.shown.lasting
 	}
@@ -51,7 +53,8 @@ func (p *plan) need(s *search, ahead bool, places int) *need {
 func (n *need) admits(o offer) bool {
 	cuts := n.cuts(o.holder.id)
 	if n.ahead {
-		return o.Seq > fadesThrough(cuts)
+		isGuess := o.holder.scheme == 0 && o.Seq > cuts.Cut // as a quiet cloudlet is sent before the cut
+		return o.Seq > fadesThrough(cuts) && (n.takesGuesses || !isGuess)
 	}
 	return tally.Start(cuts) < o.Seq && o.Seq <= cuts.Cut
 }

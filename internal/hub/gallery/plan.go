@@ -241,8 +241,9 @@ func (p *plan) keepPast(more []*search) {
 
 // expect takes in the events that may be in the next ranking, and what they would show in the newest.
 func (p *plan) expect(now time.Time, likely []ranked) {
-	p.contenders = nil
+	p.contenders, p.likely = nil, map[uint64]bool{}
 	for _, e := range likely {
+		p.likely[e.Event], p.stirred[e.Event] = true, true
 		if !slices.ContainsFunc(p.current, func(s *search) bool { return s.event == e.Event }) {
 			s := newSearch(e.Event)
 			s.counted = p.newest
