@@ -44,8 +44,10 @@ What is left is the dark districts. Each lists its own missing cloudlets first, 
 
 **Pages kept their rankings.** See [the bug](bugs/bug-every-ranking-that-was-read-stayed-in-memory.md).
 
+With these three changes, the leader of the full size answered 8 and 46 ms after its commit, in a run's first two epochs. After five, a follower's live heap was 0.36 GB, and the leader's 0.79 GB against 0.87.
+
 **The proposing hub sorts while it waits.** On the full size's ledger (2,306 photos, 3,334 events), a first read then still needed 5 ms for the scheme's entries and 13 ms for the sort, on idle cores. The leader now does both during the commit.
-It keeps the result only if the committed step, its rules and the accepted losses are the very ones that it went by. Two cheaper ways were passed over:
+That gain was not timed by itself. It keeps the result only if the committed step, its rules and the accepted losses are the very ones that it went by. Two cheaper ways were passed over:
 
 - Remembering each photo's event by the scheme's digest. A ranking's scheme was that of its Learn in each of three epochs, so this would nearly always hit. But with a closing in the window, the event depends on the cuts too, and commanders close events all day.
 - Answering at once without photos. The board would flicker at each revision.
@@ -62,7 +64,7 @@ Each of 300 audiences had checked all 300 tokens' districts every second, and ha
 
 ## What stands in the way
 
-- **A follower's first read takes about 55 ms:** 17 to decode the snapshot and its catalog, 23 to build the scheme, and 13 to sort. If nobody has read there for a while, reading the photos' reports takes 200 ms more. It could decode beside the step's other parts, and build the scheme at Learn.
+- **A follower's first read** took about 55 ms on that ledger: 17 to decode the snapshot and its catalog, 23 to build the scheme, and 13 to sort. Each core that sorted built the scheme for itself, until they shared one. If nobody has read there for a while, reading the photos' reports takes 200 ms more. The scheme could be built at Learn.
 - **Streams:** 38 CPU-s an epoch for 1,000 boards in 300 districts. No part is over a fifth. Each audience still has its status made every second.
 - **Memory.** After seven epochs with dark districts, the leader's live heap was 1.3 GB at 2ba0398e. The API held 160 MB of that. The largest other parts were what cloudlets had said of epochs that are still open (300 MB), the votes that samples keep alive (160 MB), and each link's coder for calls (90 MB).
 - A CoT ranking decodes every revision that it supersedes, once for each district that is asked for. That was read, and not timed.

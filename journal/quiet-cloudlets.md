@@ -73,4 +73,4 @@ The second left a site without its own new events for up to four epochs. With 40
 - The short lead goes by the number of districts, which only suggests a thin load. A busy fleet with over 100 districts has a third of the room for its catalog. The lead should follow the load, but it is part of the rules.
 - A district's event that begins within the lead still waits an epoch. One more grouping of the region takes about 5 CPU-s, which is too long for after the cut.
 - Samples are drawn as before. Drawing every vote of the region added three points in the first epoch and none later, for half as much CPU again.
-- No photo of a quiet cloudlet is fetched ahead of the ranking.
+- No photo of a quiet cloudlet was fetched ahead of the ranking. [Those of likely entrants now are](a-regions-first-photos.md).
