@@ -26,6 +26,7 @@ func TestARankingSendsOnlyWhatItsDraftLacks(t *testing.T) {
 			p.leader, p.follower = lt.Open(t, dir), p.leader
 			p.leader.Replicate(p)
 		},
+		"a follower that sorts ahead": func(_ *testing.T, p *pair, _ string) { p.follower.Membership().SortAhead() },
 		"a new hub": func(t *testing.T, p *pair, _ string) {
 			p.follower = lt.Open(t, t.TempDir())
 			must(0, p.follower.Load(bytes.NewReader(copyOf(t, p.leader))))

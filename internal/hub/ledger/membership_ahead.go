@@ -12,6 +12,7 @@ import (
 
 // A ranking's first reader needs its photos, and sorting a region's takes as long as ten reads. But a commit
 // mostly waits for the other hubs. So the hub that proposes a ranking sorts its items meanwhile.
+// A far follower has the first reader, and sorts them while it stores the ranking.
 
 // sortedAhead is the Members of a ranking that was proposed, and all of the ledger that they go by.
 type sortedAhead struct {
@@ -48,6 +49,21 @@ func (s *Membership) begin(c *stepContent, now *memory, editions publishedFact) 
 	})
 	s.ahead.Store(ahead)
 	go ahead.members()
+}
+
+// sortWhileStoring is for a step that has been decided. It gives the effect of another hub's drafted ranking its snapshot, and begins on that.
+func (l *Ledger) sortWhileStoring(c *stepCommand, e *effect) {
+	membership := l.sortsAhead.Load()
+	if membership == nil || c == nil || c.content != nil || !c.FromDraft || e.texts[snapshotPart] == nil || !hasCatalogOf(e.step, e.state) {
+		return
+	}
+	stored, err := decode[seatedSnapshot](l.disk, snapshotsBucket, e.texts[snapshotPart], nil)
+	if err != nil {
+		return // Its first reader is told.
+	}
+	e.snapshot = stored.unseated()
+	e.snapshot.Catalog = e.state.Catalog.Shown()
+	membership.begin(&stepContent{record: stepRecord{Step: *e.step}, snapshot: e.snapshot}, new(l.view()), *e.fact.Published)
 }
 
 // adopt returns the Members that were sorted ahead, if a committed step is the very one that they are of, and else nil.

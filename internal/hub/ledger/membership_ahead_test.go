@@ -79,3 +79,28 @@ func TestItemsThatAreSortedDuringACommitShowAsIfSortedAfterIt(t *testing.T) {
 		t.Errorf("only %d texts were shown", shown)
 	}
 }
+
+func TestAFollowerSortsADraftedRankingsItemsAsItsLeaderDoes(t *testing.T) {
+	const fires = 3
+	p := newPair(t, t.TempDir(), t.TempDir())
+	ahead := p.follower.Membership()
+	ahead.SortAhead()
+	for seq := range uint64(12) {
+		must(0, p.leader.AddItems([]*ledger.Item{fireText("p0", seq+1, 1+int(seq)%fires)}))
+	}
+	entry := func(epoch int64, cut uint64) ledger.Entry {
+		e := firesEntry(p.leader, epoch, fires, 0, cut)
+		e.Snapshot, e.State.Learned = &step.Snapshot{Epoch: epoch}, epoch
+		return e
+	}
+	ledgertest.Commit(t, p.leader, entry(ledgertest.Epoch, 3))
+	learn(t, p.leader, ledgertest.Epoch+1)
+	must(0, p.leader.SendAhead(entry(ledgertest.Epoch+1, 6)))
+	ledgertest.Commit(t, p.leader, entry(ledgertest.Epoch+1, 9))
+	got, want := must(ahead.Of(p.follower.Latest())), must(p.leader.Membership().Of(p.leader.Latest()))
+	for event := range uint64(fires) {
+		if a, b := got.Texts(event+1), want.Texts(event+1); len(b) != 3 || asJSON(a) != asJSON(b) {
+			t.Errorf("event %d shows %d texts at the follower, and %d at the leader", event+1, len(a), len(b))
+		}
+	}
+}

@@ -162,12 +162,17 @@ func (m *memory) contentOf(e Entry) (_ *stepContent, err error) {
 			r.Events[i].Photos = []ranking.Photo{}
 		}
 	}
-	if e.Snapshot != nil && (e.Snapshot.Catalog == nil || s.Epoch >= max(e.State.Epoch, e.State.Learned)) {
+	if e.Snapshot != nil && (e.Snapshot.Catalog == nil || hasCatalogOf(s, e.State)) {
 		c.snapshot = new(*e.Snapshot)
 		c.snapshot.Catalog = e.State.Catalog.Shown()
 	}
 	m.markBranch(c)
 	return c, nil
+}
+
+// hasCatalogOf reports whether a ranking's snapshot is stored with the catalog of the state that it leaves.
+func hasCatalogOf(s *ranking.Step, left *step.State) bool {
+	return s.Epoch >= max(left.Epoch, left.Learned)
 }
 
 func (m *memory) factOf(c *stepContent) (f publishedFact) {
