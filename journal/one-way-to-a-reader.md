@@ -35,7 +35,9 @@ In [the runs with real TCP and loss](a-lost-packet-between-hubs.md), for an entr
 
 At full size the first reader is now at the leader's successor. In the first two epochs it read 0.6 s after the ranking was computed, where the leader's own commit took 0.79 to 0.88 s.
 
-That put a follower's work on the path. It now compresses the heads while it decodes them. It takes the snapshot's catalog from the state, and sorts the photos while it stores the step. Before that, its first read began with 0.22 CPU-s of decoding and indexing. The gain of those two was not timed alone.
+In the fourth and fifth epochs it read 0.85 and 1.04 s after, which was no sooner than the leader. **A follower's own work had eaten the gain.** Its first read began by decoding the snapshot's catalog and building its scheme, for 0.3 to 0.7 CPU-s.
+
+So a follower now builds the scheme from the draft, takes the snapshot's catalog from the state, and sorts the photos while it stores the step. It also compresses the heads while it decodes them. The gain of these was not timed alone.
 
 **The region's limit is now 1.3 s for the first reader,** and 1.6 s for a reader at any hub.
 

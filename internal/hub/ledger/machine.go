@@ -238,6 +238,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 		return e, l.endOperation(c.Begin, e, index)
 	}
 	l.sortWhileStoring(c.Step, &e)
+	l.indexDraft(e.draft)
 	l.writing.Start()
 	if err = l.disk.write(l.mem.facts+1, index, e, &l.mem.heads); err == nil {
 		err = l.witness(l.mem.reachAfter(e))

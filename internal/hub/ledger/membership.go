@@ -39,8 +39,10 @@ type Membership struct {
 	members *lru.Cache[uint64, *Members]
 	archive *step.Archive
 	votes   *lru.Cache[*Item, *itemVote]
-	// ahead is nil unless this hub has proposed a ranking.
+	// ahead is nil until this hub has begun on a ranking.
 	ahead atomic.Pointer[sortedAhead]
+	// drafted keeps the scheme of the last draft from being collected.
+	drafted atomic.Pointer[tally.Scheme]
 }
 
 // Membership returns a Membership with an empty cache.

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"errors"
 	"maps"
 	"reflect"
 	"sync"
+
+	fastjson "github.com/segmentio/encoding/json"
 
 	"crest/internal/base/contain"
 	"crest/internal/model/ranking"
@@ -64,6 +67,23 @@ func (l *Ledger) sortWhileStoring(c *stepCommand, e *effect) {
 	e.snapshot = stored.unseated()
 	e.snapshot.Catalog = e.state.Catalog.Shown()
 	membership.begin(&stepContent{record: stepRecord{Step: *e.step}, snapshot: e.snapshot}, new(l.view()), *e.fact.Published)
+}
+
+// indexDraft builds the scheme of a draft that has been decided. Its ranking nearly always has the same, and finds it built while that is held.
+func (l *Ledger) indexDraft(d *draft) {
+	membership := l.sortsAhead.Load()
+	if membership == nil || d == nil || d.texts[snapshotPart] == nil {
+		return
+	}
+	go contain.Run(func() error { //nolint:errcheck // The ranking's first reader then builds it.
+		var s step.Snapshot
+		if err := errors.Join(fastjson.Unmarshal(d.texts[snapshotPart], &s), fastjson.Unmarshal(d.texts[catalogPart], &s.Catalog)); err != nil {
+			return err
+		}
+		scheme, err := s.Scheme(l.RulesFor(d.epoch))
+		membership.drafted.Store(scheme)
+		return err
+	})
 }
 
 // adopt returns the Members that were sorted ahead, if a committed step is the very one that they are of, and else nil.
