@@ -25,8 +25,6 @@ const (
 	settleEpochs = 3
 	// An update takes about one part in codedShare of the entries that it adds.
 	codedShare = 4
-	// A wide fleet counts as light with so many times the votes.
-	wideLoad = 3
 )
 
 // catalogCost is about how many bytes a busy cloudlet is sent of the catalog: in an epoch, and when it has none.
@@ -143,9 +141,6 @@ func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
 // would then save few of the fleet's bytes, while a new leader would wait for their links. So each is quiet if its budget allows.
 func (c *Coordinator) isLightFleet(percent uint64) bool {
 	load := c.standIns.load
-	if c.rules.IsWide() { // A busy cloudlet on a slow link would get its catalog too late.
-		percent *= wideLoad
-	}
 	return c.config.Brief != nil && c.rules.Districts != nil && load.cloudlets > 0 && 100*load.votes <= percent*tally.LightVotes*load.cloudlets
 }
 

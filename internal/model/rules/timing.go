@@ -33,16 +33,13 @@ func (r *Rules) Timing() Settings {
 	}
 	switch {
 	case s.FleetLead != 0: // A frame has it already, and has neither districts nor a line.
-	case r.IsWide():
+	case len(r.Districts.All()) > wideDistricts:
 		s.FleetLead = wideLead
 	default:
 		s.FleetLead = max(min(leadPerCloudlet*time.Duration(shares), mostFleetLead), r.timeForFirstCatalog())
 	}
 	return s
 }
-
-// IsWide reports whether r has so many districts that its lead leaves no time to send the catalog round.
-func (r *Rules) IsWide() bool { return len(r.Districts.All()) > wideDistricts }
 
 func (r *Rules) timeForFirstCatalog() time.Duration {
 	bytes := int64(len(r.Sites)) * int64(RegionBytes+placeBytes*len(r.Districts.All())*r.DistrictK)
