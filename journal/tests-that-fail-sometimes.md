@@ -124,3 +124,16 @@ These failed only at a load of over 250, and are as they were:
 | Sixty-four commanders; an event's reports in pages | The client's 20 s; the hub's wait for a cloudlet's page |
 | Districts under faults | Its only token was made but not answered in 2 s, so no ban was tried |
 | A drill is purged, once | A file still held the drill after a minute, with the hub 12 s behind. Not traced. The test now names the file |
+
+Later runs, at a load of 60 to 250, had these results. In some of them each node was also stopped for 0.2 to 1.5 s, about once in 40 s, and over 800 times in all.
+
+| Package | Whole runs | Failed |
+|---|---|---|
+| `test/hubs` | 5 | 1 |
+| `test/outage` | 3 | 0 |
+| `test` | 5 | 0 |
+| `test/deploy` | 3 | 0 |
+| `hub/board` | 3 | 0 |
+| `lab/torture` | 1 | 0 |
+
+The one was `TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader`. Its leader was stopped for 1.1 s, so another hub was rightly elected, which the test takes for a handover. It is not changed. So few runs cannot show a failure of one in a hundred.
