@@ -193,10 +193,18 @@ func (s *Store) findImportedBefore(p pending) Result {
 	if err != nil || original.void() || wasIn.Drill {
 		return Result{}
 	}
-	if known := s.repeatOf(p, seq, original.content); known.Repeated {
+	if known := s.repeatOf(p, seq, original.content); known.Repeated && s.hasNoNews(heldAs(p.content).Report, heldAs(original.content).Report, seq) {
 		return known
 	}
 	return Result{}
+}
+
+// hasNoNews is for a row with the words of the one saved at a seq. The importer adds notes only to rows of the running operation, so
+// all other cells must be the same too. Once its sender has corrected anything, even those may be news: a note of danger can return.
+func (s *Store) hasNoNews(row, saved report.Report, seq uint64) bool {
+	hasSameCells := row.Row == saved.Row && row.Marks == saved.Marks && row.Remarks == saved.Remarks && row.Unknown == saved.Unknown
+	corrections, err := s.disk.seqs(correctionsKey(row.Reporter))
+	return hasSameCells && err == nil && !slices.ContainsFunc(corrections, func(later uint64) bool { return later > seq })
 }
 
 // MayHaveHad reports whether a report that was sent at some time was saved in any operation. Of a purged drill nothing is left to tell, so it had all of its time.
