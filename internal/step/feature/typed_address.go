@@ -14,12 +14,21 @@ import (
 // stationSorts are the sorts of building that a cloudlet stands in, so their names may be its own.
 var stationSorts = slices.Concat(siteWords, []string{"school", "church", "hall", "library", "stadium", "arena"})
 
-// rooms are the parts of such a building that the lexicon lacks. A phone gives the box's first word a capital, and they are no names for that.
-var rooms = strings.Fields(`atrium auditorium balcony bleachers canteen cafeteria chapel classroom cloakroom closet concourse corridor cot courtyard
+// rooms are the parts of such a building that the lexicon lacks, and that name no other place by themselves, as "Courtyard" may.
+var rooms = strings.Fields(`auditorium balcony bleachers canteen cafeteria classroom cloakroom closet concourse corridor cot
 	dormitory dorm entrance foyer gymnasium infirmary kitchenette laundry lavatory lobby lounge lunchroom mezzanine nave nursery pantry reception
-	refectory restroom restrooms sanctuary showers stage stairway stairwell storeroom toilet toilets vestibule ward washroom
-	aula auditorio banos capilla catre comedor dormitorio duchas enfermeria gimnasio lavanderia recepcion vestibulo vestidor
+	refectory restroom restrooms showers stage stairway stairwell storeroom toilet toilets vestibule washroom
+	aula auditorio catre comedor dormitorio duchas enfermeria gimnasio lavanderia recepcion vestibulo vestidor
 	cantine couloir dortoir gymnase infirmerie refectoire toilettes`)
+
+// boxIsARoom reports whether the place box has only a room and its number. A phone gives that word a capital. Beside any other, it may be a name.
+func (r *reading) boxIsARoom() bool {
+	box := r.tokens[min(r.inBox+1, len(r.tokens)):] // after the "at" of addBox
+	if len(box) == 2 && isDigit(box[1].raw[0]) {
+		box = box[:1]
+	}
+	return len(box) == 1 && !box[0].listed && slices.Contains(rooms, box[0].own.text)
+}
 
 // typesAddress reports whether the report has a house or a corner, or a number beside a name, as in "Delmas 33" and "số 12 Hùng Vương".
 func (r *reading) typesAddress(f *Features) bool {
@@ -40,7 +49,7 @@ func (r *reading) numbersAName(i int) bool {
 		return false
 	}
 	if i >= r.inBox {
-		return slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return t.mayName() })
+		return !r.boxIsARoom() && slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return t.mayName() })
 	}
 	isName := func(t *token) bool { return t.proper && t.mayName() }
 	describesACount := r.after(i+1).class != link && r.after(i+1).as.sense.roles&counted != 0 // "2 Haitian babies"
@@ -48,7 +57,7 @@ func (r *reading) numbersAName(i int) bool {
 }
 
 func (t *token) mayName() bool {
-	return !isDigit(t.raw[0]) && (t.own.class == unknown && t.own.formOf == nil && !t.own.isUnit && !slices.Contains(rooms, t.own.text) || t.listed)
+	return !isDigit(t.raw[0]) && (t.own.class == unknown && t.own.formOf == nil && !t.own.isUnit || t.listed)
 }
 
 // typesAnotherPlace reports whether the report has an address, or its place box a street or a name that need not be the station's.
@@ -62,7 +71,7 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 			return site.Distance(r.gazetteer.At(h.place)) > int64(r.gazetteer.extent(h.place))+nearM
 		}
 	}
-	mayBeTheStation := slices.ContainsFunc(box, func(t token) bool { return t.class == facility && slices.Contains(stationSorts, t.as.key) })
+	mayBeTheStation := r.boxIsARoom() || slices.ContainsFunc(box, func(t token) bool { return t.class == facility && slices.Contains(stationSorts, t.as.key) })
 	names := slices.DeleteFunc(slices.Clone(box), func(t token) bool { return !t.mayName() })
 	return !mayBeTheStation && (len(names) > 1 || len(names) == 1 && names[0].shape != lower) // One small word is a room that the lexicon lacks.
 }

@@ -33,10 +33,11 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 	for _, room := range rooms {
 		check(report.Report{Text: "A child is unconscious", Place: strings.ToUpper(room[:1]) + room[1:]}, true, false)
 	}
-	for _, box := range []string{"Cafeteria", "Classroom 204", "Cot 14", "Main Lobby", "Enfermería"} {
+	for _, box := range []string{"Cafeteria", "Classroom 204", "Cot 14", "Enfermería"} {
 		check(report.Report{Text: "A child is unconscious", Place: box}, true, false)
 	}
-	for _, box := range []string{"Pellam", "Chapel Street", "Thibault Cafeteria"} {
+	for _, box := range []string{"Pellam", "Chapel Street", "Thibault Cafeteria", "Courtyard Motel", "Sanctuary Apartments", "Atrium Hotel", "The Sanctuary trailer park",
+		"Courtyard", "Cafeteria Lolita", "Foyer Apartments", "Stage Coach", "Sanctuary Cove", "Courtyard Inn"} {
 		check(report.Report{Text: "A child is unconscious", Place: box}, false, false)
 	}
 	for _, text := range []string{"Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
