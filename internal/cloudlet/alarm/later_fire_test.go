@@ -30,3 +30,23 @@ func TestACallersLaterWordOfFireAddsItsPoints(t *testing.T) {
 		}
 	}
 }
+
+func TestAFireAtAnotherHouseCountsForTheCallersOnlyIfItMayReachThem(t *testing.T) {
+	for later, want := range map[string]bool{
+		"There is a fire at 900 Harbor Road": false, "My sister's house at 900 Harbor Road is on fire": false, "Gas leak at 900 Harbor Road": false,
+		"77 Birch Lane is burning": false, "Hay un incendio en 900 Harbor Road": false,
+		"The house is on fire": true, "There is a fire at 12 Elm St": true, "We have smoke from 900 Harbor Road": true,
+		"Our house is on fire, sorry it is 21 Elm Street": true, "We can smell the gas from 3 Oak Avenue": true,
+	} {
+		rows := newBoard(newBench(t)).saveEach(texts("We are trapped at 12 Elm Street"), texts(later))
+		var hers, some bool
+		for _, row := range rows {
+			row.Weigh(row.Received)
+			has := slices.Contains(row.Reasons, "fire, smoke or gas")
+			hers, some = hers || has && row.Text == "We are trapped at 12 Elm Street", some || has
+		}
+		if hers != want || !some {
+			t.Errorf("after %q the rows are %s. Hers has a fire: %t, and any: %t", later, summary(rows), hers, some)
+		}
+	}
+}

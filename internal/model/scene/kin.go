@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/model/call"
+	"crest/internal/model/plight"
 )
 
 // "My father is not breathing" may be said at the address that its device gave before, or of a man across town.
@@ -149,6 +150,15 @@ func (d *draft) onlyPlaces(v *version) bool {
 		return d.isOnlyPossible() && canBeFound(&v.Call)
 	}
 	return v.isPlea() && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
+}
+
+// showsAFarFire reports whether a message that is no call tells of a fire at another house than the row's, and of nobody in the row.
+// It must have a row of its own, so that its points are never lost.
+func (d *draft) showsAFarFire(v *version) bool {
+	if v.isCall() || v.Plight.Signs != plight.Fire || v.home == d || v.Whose == call.Senders || v.Whose == call.Eithers {
+		return false
+	}
+	return bothDiffer(d.household().House, v.House)
 }
 
 // wasClosedAt is closedBefore for a row that has its later messages already.

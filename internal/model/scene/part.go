@@ -92,7 +92,7 @@ type Item struct {
 	Speaks bool
 	// Weighs means that its plight counts for the row.
 	Weighs bool
-	// These mean that a correction has replaced its signs, its number of people, and its depth of water.
+	// These mean that a correction has replaced its signs, its number of people, and its depth of water. A far fire is Regraded too.
 	Regraded, Recounted, Remeasured bool
 	// Words, unless 0, stands for the text of a call that is one of a crowd's.
 	Words uint64
@@ -207,6 +207,7 @@ func (d *draft) finish() Part {
 		standing := d.markOn(i, math.MaxUint64)
 		if it.Weighs = v.weighs() && !d.onlyPlaces(v); it.Weighs {
 			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
+			it.Regraded = it.Regraded || d.showsAFarFire(v)
 		}
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands() && !v.overtaken
 		for _, count := range v.countedBy { // whoever has seen the count has seen this repeat
