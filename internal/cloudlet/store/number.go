@@ -75,9 +75,6 @@ func (n *numbering) take(p pending) (Result, error) {
 		p.content = encodeContent(&r, photos)
 	}
 	known := n.judge(p)
-	if known == (Result{}) && p.origin.IsZero() && r.Relayed && r.Time != "" {
-		known = n.findImportedBefore(p)
-	}
 	if acknowledged := !p.origin.IsZero(); acknowledged && errors.Is(known.Err, ErrConflict) {
 		p = p.alias()
 		r.ID, known = heldAs(p.content).Report.ID, n.judge(p)

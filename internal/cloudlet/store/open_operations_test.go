@@ -29,3 +29,20 @@ func TestARealReportThatNobodyHasRankedOutlastsADrill(t *testing.T) {
 	}
 	knownbug.Always(t, "drill-keeps-unranked-reports", wrong)
 }
+
+func TestAFilesRowIsNotSavedAgainInTheNextOperation(t *testing.T) {
+	s, next := logOf(t), operation.ID(time.Now().Add(100*time.Millisecond).UnixMilli())
+	row := report.Report{ID: "T1", Reporter: "hotline", Time: "2027-01-05T08:00:00Z", Text: "placed", Relayed: true}
+	_, _, err := s.Save(t.Context(), new(row), nil)
+	must(t, err)
+	h := operation.Handover{Counted: 1, Sent: 1, Cut: 1}
+	h.Hash, _ = s.Hash(1)
+	must(t, s.Follow(t.Context(), operation.Order{List: operation.List{{}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: h}}, byFirstWord(false)))
+	_, isRepeat, err := s.Save(t.Context(), new(row), nil)
+	must(t, err)
+	var wrong error
+	if !isRepeat {
+		wrong = errors.New("a call that was closed is a new one")
+	}
+	knownbug.Always(t, "import-reopens-ended-calls", wrong)
+}

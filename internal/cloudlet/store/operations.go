@@ -172,41 +172,6 @@ func (s *Store) findShown(key retryKey) (uint64, error) {
 	return seq, err
 }
 
-// findImportedBefore is for a file's row with a time of its own. If an ended operation had that very row, it is done with it, or it would have
-// handed it on. A drill's rows are no one's, and a drill may replay any file, so both operations must be real. Otherwise it returns zero.
-func (s *Store) findImportedBefore(p pending) Result {
-	d := s.current.Load().division
-	if len(d.Shares) == 0 || d.Operations.Running().Drill {
-		return Result{}
-	}
-	seq, err := s.disk.find(p.key)
-	if err != nil || seq == 0 || seq > s.Head() || !s.IsOfAnEndedOperation(seq) {
-		return Result{}
-	}
-	wasIn := d.Operations[0]
-	for _, o := range d.Operations[1:] {
-		if d.scopeOf(o.ID).Began < seq {
-			wasIn = o
-		}
-	}
-	original, err := s.record(seq)
-	if err != nil || original.void() || wasIn.Drill {
-		return Result{}
-	}
-	if known := s.repeatOf(p, seq, original.content); known.Repeated && s.hasNoNews(heldAs(p.content).Report, heldAs(original.content).Report, seq) {
-		return known
-	}
-	return Result{}
-}
-
-// hasNoNews is for a row with the words of the one saved at a seq. The importer adds notes only to rows of the running operation, so
-// all other cells must be the same too. Once its sender has corrected anything, even those may be news: a note of danger can return.
-func (s *Store) hasNoNews(row, saved report.Report, seq uint64) bool {
-	hasSameCells := row.Row == saved.Row && row.Marks == saved.Marks && row.Remarks == saved.Remarks && row.Unknown == saved.Unknown
-	corrections, err := s.disk.seqs(correctionsKey(row.Reporter))
-	return hasSameCells && err == nil && !slices.ContainsFunc(corrections, func(later uint64) bool { return later > seq })
-}
-
 // MayHaveHad reports whether a report that was sent at some time was saved in any operation. Of a purged drill nothing is left to tell, so it had all of its time.
 func (s *Store) MayHaveHad(r *report.Report, sent time.Time) (bool, error) {
 	list, _ := s.Operations()
