@@ -189,7 +189,9 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		if mayBePlace := seq > recent && !isCarried && strings.ContainsAny(r.Typed(), "0123456789"); isOwed || mayBePlace {
 			sort = k.Sort(r)
 		}
-		if isOwed && (sort >= Word || isDrill && r.SaysNoDrill()) {
+		// The drill may have ended several operations ago.
+		deniesDrill := isOwed && (isDrill || k.ended.known.HeedsNoDrill(saved.Received)) && r.SaysNoDrill()
+		if isOwed && sort >= Word || deniesDrill {
 			k.kept[seq] = true
 		}
 		if !hasSender {
@@ -204,7 +206,7 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		if sort == Place && seq > recent {
 			k.places[r.Reporter] = append(k.places[r.Reporter], seq)
 		}
-		needsEarlier := isOwed && (sort != PlacedPlea || r.IsCorrection() || isDrill && r.SaysNoDrill())
+		needsEarlier := isOwed && (sort != PlacedPlea || r.IsCorrection() || deniesDrill)
 		if first, known := k.unheard[r.Reporter]; needsEarlier && (!known || k.isSent(first.Seq)) || sort == Place && !known {
 			k.unheard[r.Reporter] = Saved{Seq: seq, Received: saved.Received, Report: report.Report{Corrects: r.Corrects}}
 		}

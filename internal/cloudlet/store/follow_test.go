@@ -142,6 +142,24 @@ func TestWhatASwitchKeepsOfACountedLog(t *testing.T) {
 	}
 }
 
+func TestAnUnsentDenialOfADrillOutlastsEverySwitchThatItsCloudletMisses(t *testing.T) {
+	for name, later := range map[string][]bool{"real": {false}, "real, real": {false, false}, "real, drill, real": {false, true, false}} {
+		t.Run(name, func(t *testing.T) {
+			s := logOf(t, "ben: hello", "ana: "+report.NoDrill, "ben: hello")
+			order := operation.Order{List: operation.List{{Drill: true}}, Handovers: map[operation.ID]operation.Handover{}}
+			for i, isDrill := range later {
+				next, h := soon(s)+operation.ID(i), operation.Handover{Counted: s.Head(), Cut: s.Head(), Sent: 1}
+				h.Hash, _ = s.Hash(h.Cut)
+				order.List, order.Handovers[next] = append(order.List, operation.Operation{ID: next, Drill: isDrill}), h
+			}
+			must(t, s.Follow(t.Context(), order, byFirstWord(true)))
+			if shown := shownSeqs(t, s); !slices.Equal(shown, []uint64{2}) {
+				t.Errorf("the last operation has %v", shown)
+			}
+		})
+	}
+}
+
 func TestManyCarriedCallsLeaveTheRestBehind(t *testing.T) {
 	s := logOf(t, "ben: hello")
 	next := soon(s)
