@@ -1,13 +1,16 @@
 package outage
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
+	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
 
@@ -67,4 +70,38 @@ func TestSayingThatItIsNoDrillReachesACallAtAnotherCloudletAfterTheSwitch(t *tes
 			t.Errorf("the storm has %+v", row)
 		}
 	}
+}
+
+func TestACallerWhoIsFetchedFromADrillGetsHerAnswer(t *testing.T) {
+	const answer = "Go to the roof now"
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	var actors, hers struct{ Code string }
+	r.must(json.Unmarshal(r.post(near, "application/json", []byte(`{"reporter": "actor", "text": "We are trapped at 40 Oak Avenue"}`)), &actors))
+	r.must(json.Unmarshal(r.post(near, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`)), &hers))
+	r.wantText("/v1/calls", "30 Ash Street")
+	heal := cut(r, far)
+	r.call(report.Report{Reporter: "ana", Text: report.NoDrill})
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	heal()
+	r.awaitFollowing()
+	r.wantText("/v1/calls", "30 Ash Street")
+	r.until("the hub takes an answer", func() bool {
+		status, _ := r.request(http.MethodPost, "/v1/calls/C-p1-2", fmt.Sprintf(`{"answer": %q, "by": "Sector 4"}`, answer))
+		return status == http.StatusOK
+	})
+	receipt := func(code string) (int, []byte) {
+		return exchange(http.MethodGet, r.layout.Cloudlets[near].URL+"/v1/receipts/"+code, nil, nil)
+	}
+	isAnswered := func() bool { _, body := receipt(hers.Code); return strings.Contains(string(body), answer) }
+	r.until("her receipt shows the answer", isAnswered)
+	if status, body := receipt(actors.Code); status != http.StatusNotFound {
+		t.Errorf("the actor's receipt gives %d: %s", status, body)
+	}
+	r.crest("operation", "purge", "spring")
+	r.until("the purge has reached every node", func() bool {
+		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 0
+	})
+	knownbug.Always(t, "fetched-call-stays-in-the-drill", errorIf(!isAnswered(), "the purge has deleted her report at its cloudlet"))
 }

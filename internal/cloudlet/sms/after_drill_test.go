@@ -1,11 +1,14 @@
 package sms
 
 import (
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
@@ -34,5 +37,29 @@ func TestAReplyOfRealJustAfterADrillBringsItsTextsAlong(t *testing.T) {
 	}
 	if saved, _ := log.Get(4); log.Head() != 4 || !saved.Report.Danger || saved.Report.Text != "We are trapped\n12 Elm Street\nREAL" {
 		t.Errorf("of %d reports, the fourth is %+v", log.Head(), saved.Report)
+	}
+}
+
+func TestATextThatStayedInADrillGetsOnlyTheAnswersFromAfterIt(t *testing.T) {
+	var status atomic.Int64
+	status.Store(http.StatusOK)
+	d, answers, taken := answering(t, store.Numbering, &status)
+	log := d.log.(*store.Store)
+	if err := log.SetClock(time.Now(), time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	now, _ := log.Now()
+	storm := operation.ID(now.UnixMilli() + 2)
+	reader := store.Reader{SaysExercise: true, Sort: func(*report.Report) store.Sort { return store.Plea }}
+	if err := log.Follow(t.Context(), operation.Order{List: operation.List{{Drill: true}, {ID: storm}}}, reader); err != nil || !log.IsOfAnEndedOperation(1) {
+		t.Fatalf("the drill's text has not stayed behind: %v", err)
+	}
+	answers = []call.Reply{
+		{To: answers[0].To, Text: "played", Key: 1, At: storm.Time().Add(-time.Second)},
+		{To: answers[0].To, Text: "A boat is coming", Key: 2, At: storm.Time().Add(time.Second)},
+	}
+	d.newTexter().textAll(t.Context(), answers, time.Now())
+	if len(taken) != 1 || <-taken != "A boat is coming" {
+		t.Error("the phone has not got just the real answer")
 	}
 }

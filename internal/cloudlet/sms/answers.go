@@ -137,26 +137,31 @@ func (t *texter) isDone(answer call.Reply) bool { return t.done[answer.Key] || t
 
 // findPhones finds nothing for reports that are on their way back from a mirror.
 func (t *texter) findPhones(answers []call.Reply) {
-	sought := map[report.OriginID][]uint64{}
+	sought := map[report.OriginID][]call.Reply{}
 	for _, answer := range answers {
 		for _, origin := range answer.To {
 			if _, found := t.phones[answer.Key]; !found {
-				sought[origin] = append(sought[origin], answer.Key)
+				sought[origin] = append(sought[origin], answer)
 			}
 		}
 	}
-	note := func(saved store.Saved) {
+	noteSince := func(saved store.Saved, since time.Time) {
 		var phone string
 		if Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
 			phone = saved.Report.Contact
 		}
 		for _, answer := range sought[saved.Report.Origin.ID] {
-			t.phones[answer] = cmp.Or(t.phones[answer], phone)
+			if !answer.At.Before(since) {
+				t.phones[answer.Key] = cmp.Or(t.phones[answer.Key], phone)
+			}
 		}
 	}
+	note := func(saved store.Saved) { noteSince(saved, time.Time{}) }
 	for origin := range sought {
 		if saved, err := t.log.FindOrigin(origin); err == nil {
 			note(saved)
+		} else if left, err := t.log.FindInDrill(origin); err == nil {
+			noteSince(left.Saved, left.Ended)
 		}
 	}
 	if mode, _ := t.log.Mode(); mode == store.Holding && len(sought) > 0 { // The log has no index then. What cannot be read is sought again.
