@@ -116,7 +116,9 @@ func TestNewCallsDoNotWaitForAnIndexThatIsDerivedAgain(t *testing.T) {
 	}
 
 	close(journal.pass)
-	<-whole
+	if !t.Failed() {
+		<-whole
+	}
 	for d.shown() != d.Register {
 		time.Sleep(10 * time.Millisecond)
 	}
