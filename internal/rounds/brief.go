@@ -185,6 +185,24 @@ func messagesOf(data []byte, briefings map[string][]byte, link uint32, id uint64
 // needsLink reports whether the hub has only a copy from a peer, and has more to ask than that answers.
 func (p *peer) needsLink() bool { return p.link != nil && p.link.inherits && len(p.link.asked) > 0 }
 
+// PutsOff notes that a cloudlet's messages have come, and reports whether the hub should keep them for a later turn. A Hello replaces
+// the stand-in that a copy has brought by one that must wait for the link. So it waits for the ranking, unless that needs
+// the link, or the Hello is from another process or log. first is the first of the messages.
+func (c *Coordinator) PutsOff(id string, first []byte, now time.Time) bool {
+	p, j := c.byID[id], c.regular
+	if p.link == nil || !p.link.inherits {
+		return false
+	}
+	if !p.link.hasCalled {
+		if hello, err := message.DecodeHello(first); err != nil || !p.isAsCopied(hello) {
+			return false
+		}
+		p.link.hasCalled = true
+	}
+	isFirstRanking := j != nil && !j.learns && c.cutOf(j).Before(c.startedAt) && now.Before(c.startedAt.Add(gatherFor))
+	return isFirstRanking && p.link.standIn != nil && !p.needsLink()
+}
+
 // Urgent returns, once each, the cloudlets whose copies do not suffice. A new leader should call them before the others. Call it after Outbox.
 func (c *Coordinator) Urgent() (ids []string) {
 	c.uncalled = slices.DeleteFunc(c.uncalled, func(p *peer) bool {
@@ -201,8 +219,13 @@ func (p *peer) awaitsHello() bool { return p.link == nil || p.link.inherits }
 
 // goesOnFromCopy reports whether a Hello is from the process and the log whose push the hub has taken from a copy, and forgets that copy.
 func (p *peer) goesOnFromCopy(hello message.Hello) bool {
-	was := p.copied
+	goesOn := p.isAsCopied(hello)
 	p.copied = nil
+	return goesOn
+}
+
+func (p *peer) isAsCopied(hello message.Hello) bool {
+	was := p.copied
 	return was != nil && was.Instance == hello.Instance && was.Log == hello.Log && was.Inherited == hello.Inherited &&
 		was.Damaged == hello.Damaged && was.Starts.Last() == hello.Starts.Last()
 }

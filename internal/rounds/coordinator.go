@@ -230,6 +230,8 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 func (c *Coordinator) Connected(id string) {
 	if p := c.byID[id]; !p.awaitsHello() {
 		p.link = nil
+	} else if p.link != nil {
+		p.link.hasCalled = false
 	}
 }
 

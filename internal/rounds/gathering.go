@@ -42,7 +42,7 @@ func (c *Coordinator) gather(epoch int64) {
 	linked, copied, awaited, lacked := 0, 0, 0, 0
 	for _, p := range c.peers {
 		switch {
-		case p.linked() && p.link.inherits:
+		case p.linked() && p.link.inherits && !p.link.hasCalled:
 			copied++
 		case p.linked():
 			linked++

@@ -80,6 +80,8 @@ type session struct {
 	// hello began it. inherits means that it is the last leader's, so nothing can be sent on it.
 	hello    message.Hello
 	inherits bool
+	// hasCalled means that the Hello which ends such a session has come.
+	hasCalled bool
 	// inherited and starts are as in the Hello.
 	inherited uint64
 	starts    fork.Chain

@@ -134,11 +134,16 @@ func (r *Ranker) background(work func()) {
 		if err := contain.Run(func() error { work(); return nil }); err != nil {
 			r.failed(r.runningEpoch(), "the new rules cannot be prepared, so cloudlets read by their old ones", err)
 		}
-		select {
-		case r.worked <- struct{}{}:
-		default:
-		}
+		r.wake()
 	}()
+}
+
+// wake has another turn follow.
+func (r *Ranker) wake() {
+	select {
+	case r.worked <- struct{}{}:
+	default:
+	}
 }
 
 func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
@@ -245,8 +250,8 @@ func (r *Ranker) heardThrough() time.Time {
 
 func (r *Ranker) handle(event edge.Event) {
 	id := event.Conn.Peer()
-	if (event.Opened || event.Ended) && r.arrived[id] != nil {
-		r.receive()
+	if a := r.arrived[id]; (event.Opened || event.Ended) && a != nil {
+		r.receiveAll([]*rounds.Arrivals{a})
 	}
 	switch {
 	case event.Cloned:
@@ -272,13 +277,16 @@ func (r *Ranker) handle(event edge.Event) {
 	}
 }
 
-// receive gives the rounds the messages that have arrived.
+// receive gives the rounds the messages that have arrived, but for those that they put off.
 func (r *Ranker) receive() {
-	all := slices.Collect(maps.Values(r.arrived))
-	r.arrived = map[string]*rounds.Arrivals{}
+	now := r.clock.Now()
+	r.receiveAll(slices.DeleteFunc(slices.Collect(maps.Values(r.arrived)), func(a *rounds.Arrivals) bool { return r.coordinator.PutsOff(a.From, a.Messages[0], now) }))
+}
+
+func (r *Ranker) receiveAll(all []*rounds.Arrivals) {
 	r.coordinator.ReceiveAll(all, r.clock.Now())
 	for _, a := range all {
-		if a.Err != nil {
+		if delete(r.arrived, a.From); a.Err != nil {
 			slog.Warn("closing a link", "error", a.Err)
 			r.hangUp(a.From)
 		}
@@ -290,6 +298,7 @@ func (r *Ranker) hangUp(id string) {
 		go conn.Close()
 	}
 	delete(r.conns, id)
+	delete(r.arrived, id)
 	r.coordinator.Disconnected(id)
 }
 
@@ -309,6 +318,8 @@ func (r *Ranker) send() {
 		}
 	}
 	for _, id := range r.coordinator.Urgent() {
-		r.links.Listener.CallFirst(id)
+		if r.links.Listener.CallFirst(id); r.arrived[id] != nil {
+			r.wake()
+		}
 	}
 }

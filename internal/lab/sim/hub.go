@@ -32,6 +32,8 @@ type hub struct {
 	copies    map[string][]byte
 	// understudy is nil but during an election.
 	understudy *rounds.Understudy
+	// putOff has the messages that the coordinator does not want yet.
+	putOff map[*link][][]byte
 	// ledger survives a crash.
 	ledger *memledger.Ledger
 	fleet  []rounds.Member
@@ -87,6 +89,7 @@ func (h *hub) start() {
 	setup.Parts = h.against(h.world.Parting)
 	h.standBy(&setup)
 	h.coordinator, h.links = h.takeOver(setup), map[string]*link{}
+	h.putOff = map[*link][][]byte{}
 	h.takeCopies()
 	h.openExit()
 	h.turnBy(h.world.now)
@@ -170,6 +173,10 @@ func (h *hub) linkEnded(l *link) {
 }
 
 func (h *hub) receive(l *link, data []byte) {
+	if h.putsOff(l, data) {
+		h.turnSoon()
+		return
+	}
 	h.timed(func() { h.world.fail(h.coordinator.Receive(l.cloudlet.ID, data, h.world.now)) })
 	h.turnSoon()
 }
@@ -195,6 +202,7 @@ func (h *hub) turn() {
 	if h.coordinator == nil || w.now.Before(h.busyUntil) {
 		return
 	}
+	h.takePutOff()
 	marks := h.coordinator.UnsavedMarks(w.now)
 	h.ledger.SaveMarks(marks)
 	h.coordinator.MarksSaved(marks)
@@ -249,6 +257,9 @@ func (h *hub) send() {
 	for _, m := range messages {
 		w.fail(m.Refusal)
 		h.links[m.To].atHub.send(m.Data, m.Urgent)
+	}
+	if len(h.coordinator.Urgent()) > 0 {
+		h.turnSoon()
 	}
 	h.turnBy(w.now.Add(time.Second))
 	h.turnBy(h.coordinator.Wake())

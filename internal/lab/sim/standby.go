@@ -86,3 +86,26 @@ func (h *hub) takeCopies() {
 		}
 	}
 }
+
+func (h *hub) putsOff(l *link, data []byte) bool {
+	if h.putOff[l] == nil && !h.coordinator.PutsOff(l.cloudlet.ID, data, h.world.now) {
+		return false
+	}
+	h.putOff[l] = append(h.putOff[l], data)
+	return true
+}
+
+func (h *hub) takePutOff() {
+	if len(h.putOff) == 0 {
+		return
+	}
+	for _, p := range h.world.Fleet.Producers {
+		if l := h.links[p.ID]; h.putOff[l] != nil && !h.coordinator.PutsOff(p.ID, h.putOff[l][0], h.world.now) {
+			messages := h.putOff[l]
+			delete(h.putOff, l)
+			for _, data := range messages {
+				h.receive(l, data)
+			}
+		}
+	}
+}

@@ -131,3 +131,13 @@ func TestANewLeaderAsksAgainIfACopysPartLackedAnEvent(t *testing.T) {
 		t.Errorf("it lacks %v after %v: %s", ranked.Missing, delay(ranked), ranked.Effort.Timeline())
 	}
 }
+
+// Some copies are missing, so the step counts again after the hellos. The heavy cloudlet's votes would take seconds to follow its own.
+func TestAHelloTakesNoStandInFromANewLeadersRanking(t *testing.T) {
+	t.Parallel()
+	s := unevenFailover(t)
+	s.StandbyLoss, s.Fleet.Producers[0].Kbps = 0.01, 16
+	if ranked := inEpoch(s, mustRun(t, s), 2)[0]; !ranked.Complete || delay(ranked) > time.Millisecond {
+		t.Errorf("it took %v, lacking %v: %s", delay(ranked), ranked.Missing, ranked.Effort.Timeline())
+	}
+}
