@@ -36,6 +36,20 @@ Three things were wrong with the first version, all found by reading:
 
 **The gain alone:** in `lab/sim`, the new leader's last piece of computing before the ranking fell from 163 ms to 1 to 22 ms, and no stand-in works after the election. Virtual time cannot show more. On a machine at a load of 200 to 500, `BenchmarkSwarm` gave no usable time.
 
+## At full size
+
+One run of 2,000 cloudlets on real machines had the first version, and two failovers. Before, such failovers took 8.0 and 7.5 s.
+
+| Linked | Led | Computed | First read | |
+|---|---|---|---|---|
+| 1,324 | 2.32 s | 2.40 s | **3.60 s** | The leader's commit took 1.49 s, where a steady one takes 0.85. A new leader ranks without Learn's samples, so its entry may be further from the draft. That is not measured. |
+| 1,935, with a full window, and districts just back | 2.52 s | 6.29 s | **7.17 s** | See below. |
+
+In the second, the step had to learn and count again. The understudy did all of that for the first 1,612 copies, until 4.18 s, and the hub then did it again for the whole fleet. Looking for copies between turns mends that.
+By then the Hellos had replaced the stand-ins by ones that wait for their links, and one lost packet there cost 2 s. So **a Hello now waits** until the first ranking is committed, for at most 5 s. It does not if the ranking needs that link, or if it is from another process or log.
+In `lab/sim`, with 4% of the briefings and copies missing, one of four failovers went from 4.2 s without a healthy cloudlet to 2.9 s with it. The other three did not change. Neither change has been run at full size here.
+A step that counts twice still takes about 3.4 s of a successor's four cores, from 0.8 s on. The gallery took another 1.4 CPU-s, as it resumed beside that.
+
 ## Cloudlets on parts of the catalog
 
 A push under a part was never copied, since only the leader had the touches that prove it. The new leader then sent the whole catalog, because it judged 52 KB by the link's rate alone. That leaves in windows that double, and all such cloudlets share the hub's line.
