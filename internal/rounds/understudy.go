@@ -36,6 +36,8 @@ func (o origin) equals(other origin) bool {
 type Understudy struct {
 	c      *Coordinator
 	origin origin
+	// hints are those that it began with.
+	hints hints
 	// hasFailed is true once a step has. The leader's own Coordinator then meets that failure, and reports it.
 	hasFailed bool
 	turnsLeft int
@@ -46,7 +48,7 @@ func NewUnderstudy(config Config, now time.Time) *Understudy {
 	u := &Understudy{origin: originOf(config.Ledger)}
 	config.Failed = func(int64, string, error) { u.hasFailed = true }
 	u.c = NewCoordinator(config, now)
-	u.c.isUnderstudy = true
+	u.c.isUnderstudy, u.hints = true, u.c.hints
 	return u
 }
 
@@ -105,6 +107,7 @@ func (u *Understudy) forgetUnsent() {
 
 // startAgain keeps every answer, but nothing that some of the cloudlets have taught the job.
 func (u *Understudy) startAgain() {
+	u.c.hints = u.hints
 	if j := u.c.regular; j != nil {
 		j.abandon()
 		u.c.regular = &job{epoch: j.epoch, learns: j.learns, outset: j.outset}
@@ -141,8 +144,10 @@ func (u *Understudy) TakeOver(config Config, now time.Time) *Coordinator {
 			}
 		}
 	})
+	// What some of the fleet has taught it must shape no question to the rest, nor keep any of them out.
+	c.hints = u.hints
 	if j := c.regular; j != nil {
-		j.heard = now
+		j.heard, j.push, j.recounts = now, nil, false
 	}
 	c.now, c.startedAt, c.from, c.usualAt = now, now, now, time.Time{}
 	c.again()
