@@ -28,11 +28,12 @@ Once a ranking is due and two heartbeats are missing, the hub that has the brief
 Its clock stands still, so no rule for late cloudlets had to learn of elections. When the hub leads, it goes on only if the steps, the state, the marks and the fleet are those that it began from. Else it is thrown away, and the hub starts as before.
 It then waits for missing cloudlets as any new leader does. Answers never change, so they outlast the Hellos.
 
-Three things were wrong with the first version, all found by reading:
+Four things were wrong with the first version, all found by reading:
 
 - It ran the whole step for each batch of copies, so the slow links' batch waited behind a step that was then thrown away. It now looks for copies between turns.
 - One copy that did not suffice held it at its first exchange. It now goes on without such a cloudlet, and the new leader calls that one first. Before, the call stood behind the whole fleet's, since the hub had a copy.
 - A step over half of the fleet may pull sums that the whole fleet's would not. Those questions are forgotten with each batch.
+- What it learnt from a few cloudlets shaped the new leader's questions to the rest, and could keep a straggler out of a second count. That is forgotten too.
 
 **The gain alone:** in `lab/sim`, the new leader's last piece of computing before the ranking fell from 163 ms to 1 to 22 ms, and no stand-in works after the election. Virtual time cannot show more. On a machine at a load of 200 to 500, `BenchmarkSwarm` gave no usable time.
 
@@ -76,5 +77,6 @@ Before, the last failover sent 1.3 MB of catalogs.
 - **A busy cloudlet that is asked for all of its votes has no copy.** The hub asks so while the step samples densely. In the two slow failovers after the change, no busy cloudlet had a copy or resumed a push, which fits that. Each then needs its link and a question: 1.4 s more, or 4.6 s on a slow link.
   The successor would need the votes that the link has sent so far, as it has a quiet cloudlet's.
 - **A push that is asked for too late has none either.** With 40 cloudlets of a state in epochs of 60 s, Learn waited for slow links until 0.4 to 6 s before the cut. Six failovers in virtual time took 2.1, 2.2, 3.2, 7.0, 7.1 and 24.5 s. In the last, the leader died before Learn had committed.
+  The code from before all this took 2.8, 5.6 and 5.5 s for the first three, and a later build 4.2, 7.2 and 8.1 s. Many changes lie between them, and each run takes another course. The fourth fault above is a suspect, and the case was not run again after its fix.
 - **A long push is copied only after a timeout,** so that a steady epoch does not pay for it twice. Near hubs elect after 0.85 to 1.0 s, and have those copies at about 2 s.
 - **The whole state waits for its few missing copies.** In `lab/sim`, with 1,000 cloudlets and 5 million reports an hour, none was on parts. Two and seven copies were missing at two cuts of three, and those rankings took 3.95 and 3.2 s, behind the others' resumed pushes. Why they were missing is not traced.
