@@ -240,12 +240,12 @@ type claim struct {
 	reporter, id string
 }
 
-// plan counts the rows that are not to be sent, and returns the others for each cloudlet.
-func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]bool) {
+// plan counts the rows that are not to be sent, and returns the others for each cloudlet, but for those that it leaves for later.
+func (s *sender) plan(inquiries []*inquiry, later *laterLines) (fresh [][]*item, strays map[stray]bool) {
 	fresh, strays = make([][]*item, len(s.router.cloudlets)), map[stray]bool{}
 	claimed := map[claim]*item{}
 	for _, in := range inquiries {
-		if s.skips(in) {
+		if later.takesInTurn(in.item) || s.skips(in) {
 			continue
 		}
 		now := in.asked(in.to)
@@ -260,7 +260,10 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		in.followOriginal()
 		in.settle(fate{true, in.to, in.ID, 0})
 		key := claim{in.to, in.Reporter, in.ID}
-		if claimed[key] != nil {
+		if first := claimed[key]; first != nil && first.notes() != in.notes() {
+			later.take(in.item, false)
+			continue
+		} else if first != nil {
 			s.progress.add(Counts{Repeated: 1})
 			continue
 		}

@@ -98,7 +98,8 @@ func (s *sender) flush(ctx context.Context) {
 }
 
 func (s *sender) deliver(ctx context.Context, inquiries []*inquiry) {
-	fresh, strays := s.plan(inquiries)
+	var later laterLines
+	fresh, strays := s.plan(inquiries, &later)
 	if err := s.strays.note(strays); err != nil {
 		for one := range strays {
 			to := s.router.byID[one.cloudlet]
@@ -108,6 +109,9 @@ func (s *sender) deliver(ctx context.Context, inquiries []*inquiry) {
 		}
 	}
 	atEach(fresh, func(to int, items []*item) { s.send(ctx, to, items) })
+	if len(later.items) > 0 {
+		s.deliver(ctx, s.lookUp(ctx, later.items))
+	}
 }
 
 // atEach does the work of many cloudlets at once.
