@@ -45,6 +45,7 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 	kill(r, far)
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, retired).Output()
 	r.must(err)
+	before := r.await("a ranking is read", func(published) bool { return true })
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
 	for range 4 {
 		if event := r.settled().at(chapel); event.ID != "" {
@@ -76,8 +77,9 @@ func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, home).Output()
 	r.must(err)
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
-	counted := r.awaitAny("the copies count", func(p published) bool { return p.Epoch > faded.Epoch && len(p.Totals) > 0 })
-	for _, p := range []published{counted, r.settled()} {
+	r.awaitAny("the copies count", func(p published) bool { return p.Epoch > before.Epoch && len(p.Totals) > 0 })
+	r.settled()
+	for _, p := range r.history(faded.Epoch + 1) {
 		if event := p.at(chapel); event.ID != "" {
 			t.Errorf("%s was resolved, and its earlier reporters have it ranked as %s", id, event.ID)
 		}

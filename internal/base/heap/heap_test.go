@@ -8,6 +8,29 @@ import (
 	"time"
 )
 
+var garbage []byte
+
+// This comes first, since the limit that the next test sets lasts as long as the process.
+func TestOnlyALargeHeapWithLittleRoomIsCollectedEarly(t *testing.T) {
+	const size = 16 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	held := make([]byte, size)
+	collects := func(leastBytes uint64, garbageBytes int) bool {
+		var before, after runtime.MemStats
+		garbage = nil
+		runtime.GC()
+		garbage = make([]byte, garbageBytes)
+		runtime.ReadMemStats(&before)
+		CollectEarly(leastBytes)
+		runtime.ReadMemStats(&after)
+		return after.NumForcedGC > before.NumForcedGC
+	}
+	if small, roomy, full := collects(4*size, size/3), collects(size, 0), collects(size, size/3); small || roomy || !full {
+		t.Errorf("it collects a small heap: %t; one with room: %t; one without: %t", small, roomy, full)
+	}
+	runtime.KeepAlive(held)
+}
+
 func TestTheLimitIsTheBudgetUntilTheLiveHeapOutgrowsIt(t *testing.T) {
 	const budget = 32 << 20
 	t.Setenv("GOGC", "")
@@ -30,26 +53,4 @@ func TestTheLimitIsTheBudgetUntilTheLiveHeapOutgrowsIt(t *testing.T) {
 	runtime.KeepAlive(held)
 	Raise(0)
 	await(budget, budget)
-}
-
-var garbage []byte
-
-func TestOnlyALargeHeapWithLittleRoomIsCollectedEarly(t *testing.T) {
-	const size = 16 << 20
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
-	held := make([]byte, size)
-	collects := func(leastBytes uint64, garbageBytes int) bool {
-		var before, after runtime.MemStats
-		garbage = nil
-		runtime.GC()
-		garbage = make([]byte, garbageBytes)
-		runtime.ReadMemStats(&before)
-		CollectEarly(leastBytes)
-		runtime.ReadMemStats(&after)
-		return after.NumForcedGC > before.NumForcedGC
-	}
-	if small, roomy, full := collects(4*size, size/3), collects(size, 0), collects(size, size/3); small || roomy || !full {
-		t.Errorf("it collects a small heap: %t; one with room: %t; one without: %t", small, roomy, full)
-	}
-	runtime.KeepAlive(held)
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -40,6 +41,19 @@ func TestASearchForATeamGivesNoOtherTeamsCall(t *testing.T) {
 	for sought, want := range map[string]bool{"boat+7": true, "boat": true, "boat+4": false, "attic+4": true} {
 		if found := strings.Contains(h.get("/v1/calls?q="+sought), `"id":"C-p0-1"`); found != want {
 			t.Errorf("%s finds it: %t", sought, found)
+		}
+	}
+}
+
+func TestACallIsListedAsSoonAsItIsCommitted(t *testing.T) {
+	h := newHub(t)
+	for seq := range uint64(20) {
+		delivery := call.Delivery{Producer: "p0", Batch: call.Batch{Calls: []call.Call{apitest.Attic(seq + 1)}}}
+		if _, err := h.ledger.AddCalls(&call.Entry{Deliveries: []call.Delivery{delivery}}); err != nil {
+			t.Fatal(err)
+		}
+		if seen := h.get("/v1/calls"); !strings.Contains(seen, fmt.Sprintf(`"C-p0-%d"`, seq+1)) {
+			t.Fatalf("call %d is not in %s", seq+1, seen)
 		}
 	}
 }

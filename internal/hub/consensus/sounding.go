@@ -128,7 +128,7 @@ func (g *gate) isPledgedAgainst(request *raft.AppendEntriesRequest) bool {
 func (g *gate) weighVote(rpc raft.RPC, request *raft.RequestVoteRequest) {
 	n, r := g.node, g.node.raft.Load()
 	if r != nil && !request.LeadershipTransfer && request.Term > r.CurrentTerm() {
-		for until := time.Now().Add(n.distance.timeout()); time.Now().Before(until) && outwaitsLeader(r, request.ID, n.distance.timeout()); time.Sleep(time.Millisecond) {
+		for until := time.Now().Add(2 * n.distance.timeout()); time.Now().Before(until) && outwaitsLeader(r, request.ID, n.distance.timeout()); time.Sleep(time.Millisecond) {
 			n.lookForLeader(r)
 		}
 	}

@@ -37,3 +37,6 @@ func LastHeights(l *Ledger) map[string]incident.Height {
 	f, _ := fetch[fact](l.disk, factsBucket, number(l.view().facts))
 	return f.Published.Heights
 }
+
+// HasSortedAhead reports whether a step's items were sorted before it was stored.
+func (s *Membership) HasSortedAhead(index uint64) bool { return s.adopt(index) != nil }

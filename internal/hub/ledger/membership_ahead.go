@@ -32,6 +32,9 @@ func (s *Membership) SortAhead() { s.ledger.sortsAhead.Store(s) }
 
 // begin is given a step's content, the memory that it follows, and the editions that checkStep has found.
 func (s *Membership) begin(c *stepContent, now *memory, editions publishedFact) {
+	if len(c.snapshot.Scopes) > 0 { // Until the ledger has them, the archive takes these for lost.
+		return
+	}
 	record := new(c.record.Step)
 	ahead := &sortedAhead{record: record, snapshot: c.snapshot, editions: editions, losses: len(now.losses)}
 	ahead.members = sync.OnceValue(func() *Members {

@@ -104,3 +104,18 @@ func TestAFollowerSortsADraftedRankingsItemsAsItsLeaderDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestARankingThatBringsTheScopesOfClosingsIsSortedOnlyOnceItIsStored(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	l.Replicate(&slowLog{ledger: l})
+	ahead := l.Membership()
+	ahead.SortAhead()
+	for i, scopes := range [][]step.Scopes{nil, {{Epoch: ledgertest.Epoch + 1}}} {
+		e := firesEntry(l, ledgertest.Epoch+int64(i), 1, 0, 1)
+		e.Snapshot = &step.Snapshot{Epoch: e.Ranking.Epoch, Scopes: scopes}
+		must(0, l.Commit(e))
+		if isAhead := ahead.HasSortedAhead(uint64(i + 1)); isAhead != (scopes == nil) {
+			t.Errorf("with %d scopes, it is sorted ahead: %t", len(scopes), isAhead)
+		}
+	}
+}
