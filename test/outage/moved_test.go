@@ -45,7 +45,6 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 	kill(r, far)
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, retired).Output()
 	r.must(err)
-	before := r.await("a ranking is read", func(published) bool { return true })
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
 	for range 4 {
 		if event := r.settled().at(chapel); event.ID != "" {
@@ -76,6 +75,7 @@ func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	kill(r, far)
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, home).Output()
 	r.must(err)
+	before := r.await("a ranking is read", func(published) bool { return true })
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
 	r.awaitAny("the copies count", func(p published) bool { return p.Epoch > before.Epoch && len(p.Totals) > 0 })
 	r.settled()
