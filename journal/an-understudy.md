@@ -77,6 +77,8 @@ Before, the last failover sent 1.3 MB of catalogs.
 - **A busy cloudlet that is asked for all of its votes has no copy.** The hub asks so while the step samples densely. In the two slow failovers after the change, no busy cloudlet had a copy or resumed a push, which fits that. Each then needs its link and a question: 1.4 s more, or 4.6 s on a slow link.
   The successor would need the votes that the link has sent so far, as it has a quiet cloudlet's.
 - **A push that is asked for too late has none either.** With 40 cloudlets of a state in epochs of 60 s, Learn waited for slow links until 0.4 to 6 s before the cut. Six failovers in virtual time took 2.1, 2.2, 3.2, 7.0, 7.1 and 24.5 s. In the last, the leader died before Learn had committed.
-  The code from before all this took 2.8, 5.6 and 5.5 s for the first three, and a later build 4.2, 7.2 and 8.1 s. Many changes lie between them, and each run takes another course. The fourth fault above is a suspect, and the case was not run again after its fix.
+  The code from before all this took 2.8, 5.6 and 5.5 s for the first three, and a later build 4.2, 7.2 and 8.1 s. Many changes lie between them, and each run takes another course. The fourth fault above is a suspect, and was fixed.
+  The case then ran on three seeds of each code (`generate --case state --cloudlets 40 --districts 4 --reports-per-hour 200000 --seed 790301`, and `run --virtual --epoch 60s --hubs 3 --fail-leader kill --fail-every 2`, seeds 790311 to 790313). All six runs were stopped in their last epoch, so no ranking was checked.
+  Until a ranking had all 40, the nine failovers took 2.7 to 14.0 s at 5c2981ea, and 2.6 to 9.3 s at e376f1dc. The medians were 5.4 and 5.0 s. So it is no worse, and misses the goal of 3 s as before.
 - **A long push is copied only after a timeout,** so that a steady epoch does not pay for it twice. Near hubs elect after 0.85 to 1.0 s, and have those copies at about 2 s.
 - **The whole state waits for its few missing copies.** In `lab/sim`, with 1,000 cloudlets and 5 million reports an hour, none was on parts. Two and seven copies were missing at two cuts of three, and those rankings took 3.95 and 3.2 s, behind the others' resumed pushes. Why they were missing is not traced.

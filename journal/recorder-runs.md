@@ -35,3 +35,16 @@ No run passed the checker as it is. The traces below are of the runs up to 4833.
 
 Seeds 4901 to 4903 ran at 537fd44b, and broke A8, C19 and five times C3. Each of the five rows had an owner, answer or reopening that no closer across a cut had seen. It stayed in sight with `conflict`, as the manual says. The checker has the older rule, by which a closing wins.
 A copy of the checker with today's three rules passes those runs. Its first version also passed three records that a model reviewer had doctored, so the reviewer tightened it until it failed them.
+
+## After the speed work
+
+A model tester ran three seeds at e20281ca, with three hubs 600 ms apart, districts, and faults of hubs only. No ranking was wrong. **None of these flags is traced,** and the seeds were not run on earlier code.
+
+| Seed | Flags |
+|---|---|
+| 9201 | R2: 15 corrections had not arrived by the end, eight of them behind a budget of 12,000 bytes. SC4: one list of scenes was out of order |
+| 9202 | O6: two provisional IDs were never merged. O4: three cut-off decisions were lost. The hub that held both was emptied later |
+| 9203, with `--carry` | C22: six receipts went from `left: true` to false at a switch. OP1: a message of a closed call came back as an open one. P3: hiding a photo just after the switch gave 404. The checker then crashed, so the run is only partly judged |
+
+Its own script aimed 44 faults at the cut, or at a ranking's first showing between far hubs. All 93 rankings were exact and stayed fixed, ten of them from an understudy. Hubs of 21001be6 were replaced one by one without loss, but two new hubs beside an old one once had no leader for 12 s.
+It tried no change of members, restore, rolled-back disk or five hubs.

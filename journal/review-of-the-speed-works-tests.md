@@ -36,5 +36,6 @@ Each change is the one that the reader proposed.
 - `api.TestACallIsListedAsSoonAsItIsCommitted` commits without the rig's wait.
 - The timeouts are back at 30 and 10 minutes. Only the packages that run on idle cores have 40.
 - The heap's test comes first, and a voter may hold a vote for two timeouts.
+- The links' tests ran 206 times (knocks), 504 (stalled links), 1,000 (one lost packet), 1,000 (resent photos) and 263 (a fleet's answers), with no failure.
 
 The tests under `internal/` that use goroutines or clocks were also repeated at 5c2981ea, for 6 s or 400 times each: 1,600 tests, and 152,000 runs, at a load of 200 to 350. One failed, twice in 46 runs. It counted a district's calls before the index had them, which is why the API's rig now waits.
