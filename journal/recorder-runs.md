@@ -48,3 +48,6 @@ A model tester ran three seeds at e20281ca, with three hubs 600 ms apart, distri
 
 Its own script aimed 44 faults at the cut, or at a ranking's first showing between far hubs. All 93 rankings were exact and stayed fixed, ten of them from an understudy. Hubs of 21001be6 were replaced one by one without loss, but two new hubs beside an old one once had no leader for 12 s.
 It tried no change of members, restore, rolled-back disk or five hubs.
+
+A second tester made four runs, one of them with the race detector, and no ranking or photo was flagged. Seed 31004, with `--carry`, had C22 too, eight times. Seed 31001 had R2, O4, O5 and C22 at a link of 12,000 bytes, after only 60 s to settle. One list of unowned scenes was out of order.
+Its own scripts put rulings, new rules, restarts and a leader's death between the learning cut and the cut, and stalled slow links among 100 cloudlets. They found nothing.
