@@ -137,3 +137,8 @@ Later runs, at a load of 60 to 250, had these results. In some of them each node
 | `lab/torture` | 1 | 0 |
 
 The one was `TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader`. Its leader was stopped for 1.1 s, so another hub was rightly elected, which the test takes for a handover. It is not changed. So few runs cannot show a failure of one in a hundred.
+
+## A decision that was sent twice
+
+`TestAHubInAMinorityRanksWhatItReaches` failed once in a full run at 48d2fb34: a call had been acknowledged twice. The hubs had just lost each other for a few seconds on the busy machine. The rig sends a decision until it gets 200, and had no `Idempotency-Key`, which the manual asks for.
+That a try was committed but not answered is inferred from the log, and was not staged. The rig now sends a key. No assertion, limit or workload changed. Nobody else has read this change.

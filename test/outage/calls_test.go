@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -72,8 +73,15 @@ func (r *rig) wantCalls(states map[string]call.State) {
 
 func (r *rig) decide(id string, state call.State) {
 	r.Helper()
+	r.decideOnce(id, fmt.Sprintf(`{"state": %q, "by": "Sector 4"}`, state))
+}
+
+// decideOnce sends a key, since a try that got no answer may have been committed.
+func (r *rig) decideOnce(id, decision string) {
+	r.Helper()
+	header := http.Header{"Authorization": {"Bearer " + r.layout.Token}, "Idempotency-Key": {rand.Text()}}
 	r.until("the hub takes a decision", func() bool {
-		status, _ := r.request(http.MethodPost, "/v1/calls/"+id, fmt.Sprintf(`{"state": %q, "by": "Sector 4"}`, state))
+		status, _ := exchange(http.MethodPost, r.layout.Hubs[r.hub].URL+"/v1/calls/"+id, header, []byte(decision))
 		return status == http.StatusOK
 	})
 }

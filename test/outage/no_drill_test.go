@@ -87,10 +87,7 @@ func TestACallerWhoIsFetchedFromADrillGetsHerAnswer(t *testing.T) {
 	heal()
 	r.awaitFollowing()
 	r.wantText("/v1/calls", "30 Ash Street")
-	r.until("the hub takes an answer", func() bool {
-		status, _ := r.request(http.MethodPost, "/v1/calls/C-p1-2", fmt.Sprintf(`{"answer": %q, "by": "Sector 4"}`, answer))
-		return status == http.StatusOK
-	})
+	r.decideOnce("C-p1-2", fmt.Sprintf(`{"answer": %q, "by": "Sector 4"}`, answer))
 	receipt := func(code string) (int, []byte) {
 		return exchange(http.MethodGet, r.layout.Cloudlets[near].URL+"/v1/receipts/"+code, nil, nil)
 	}
