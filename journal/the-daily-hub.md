@@ -26,7 +26,7 @@ The profiles are of 40 to 160 real cloudlets on a busy machine. No hub of 400 wa
 | The hub's memory, MB | 813 to 825 | 560 to 578 | 526 to 542 | 575 to 689 |
 | Its disk an epoch, MB | 35 to 44 | 43 to 45 | 27 | 40 to 44 |
 
-**The delay misses its goal of 0.7 s, and is longer at 374c6fd4 than at 5effa317.** In both epochs of 1.19 s, the hub had begun to rank without one healthy cloudlet at 1.0 s. That is not traced, and the two commits did not run side by side.
+**The delay misses its goal of 0.7 s, and is longer at 374c6fd4 than at 5effa317.** In both epochs of 1.19 s, the hub had begun to rank without one healthy cloudlet at 1.0 s. The two had different seeds. [Side by side](timing-the-speed-work.md), a later build was faster than 5effa317.
 
 ## What each change gains alone
 
