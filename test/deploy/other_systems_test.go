@@ -103,7 +103,7 @@ func (d *deployment) pushThroughAFailover() {
 	d.addDarkDistrict()
 	d.plead("first", "12 Elm Street")
 	d.eventually("pushes past a refused one", func() bool { return prompt.count("scene.grave") == 1 && prompt.count(`district.dark.*"Bay"`) == 1 })
-	if prompt.count("555|12 Elm") > 0 {
+	if prompt.count(`555\W*0142|504\W+555|12 Elm`) > 0 {
 		d.Error("a feed was sent personal details")
 	}
 	d.eventually("a queue of a scene, a district and two events", func() bool {
