@@ -5,7 +5,7 @@
 1. **Where does the whole region's time go, with real TCP and 1% loss between the hubs, over ten true epochs? And what do the fixes gain at that size?** It ran once before the fixes, once among them, and once after.
    2,000 cloudlets need 50 GB, and wake at the same cut. On one machine they would queue for the hubs' cores, and that queue would hide the shares that are asked for.
    The smallest cluster for that is nine machines of 8 cores. Three have a hub on 4 cores, with its line and its client on the rest. Six have 333 cloudlets each.
-   A fix for a slow failover came too late for the last run, so the six epochs that showed it ran again, on nine more.
+   Fixes to failovers and to first reads came too late for the last run, so nine epochs ran beside it with those, on nine more machines.
 2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes the nine too. Virtual time needs 10 GB and ten minutes for one epoch of the peak itself.
 3. **Do the formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes nine machines of one or two cores.
 
