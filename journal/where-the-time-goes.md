@@ -5,7 +5,7 @@
 1. **Where does the whole region's time go, with real TCP and 1% loss between the hubs, over ten true epochs? And what do the fixes gain at that size?** It ran once before the fixes, once among them, and once after.
    2,000 cloudlets need 50 GB, and wake at the same cut. On one machine they would queue for the hubs' cores, and that queue would hide the shares that are asked for.
    The smallest cluster for that is nine machines of 8 cores. Three have a hub on 4 cores, with its line and its client on the rest. Six have 333 cloudlets each.
-   Fixes to failovers and to first reads came too late for the last run, so nine epochs ran beside it with those, on nine more machines.
+   Fixes to failovers and to first reads came too late for the last run, so eight epochs ran beside it with those, on nine more machines.
 2. **Where does it break first:** with more reports, with more cloudlets, or with traffic that it handles badly? Each such run takes the nine too. Virtual time needs 10 GB and ten minutes for one epoch of the peak itself.
 3. **Do the formats keep every receipt and decision through real power cuts, at a mirror too?** A killed process keeps what it had not synced. It takes nine machines of one or two cores.
 
@@ -114,6 +114,78 @@ The leader's rows overlap. No machine was busy. **They mostly waited, and mostly
 | The election | 2.8 and 3.1 | Waiting: the timeout, a pre-vote and a vote. |
 | The new leader's ranking | 2.6 and 3.4 | Work: 7.6 and 10.3 CPU-s, with no pause. It answers for 2,000 stand-ins while it takes in 2,000 links. |
 
+## After the fixes: 9580eb30
+
+The workload, the seed and the conditions were the same, on nine other machines. No violation was found in 166,667 reports, 159 rankings and 47,400 of districts, with the independent count.
+
+| Epoch | 1 | 2 | 3 | 4, site lost | 5 | 6 | 7 | 8, site lost | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cloudlets in the ranking | 1,999 | 1,200 | 1,324 | 1,536 | 1,687 | 1,931 | 2,000 | 1,999 | 1,997 | 1,999 |
+| Learn committed | -27.2 | -23.2 | -24.8 | -23.1 | -22.0 | -19.7 | -16.7 | -18.9 | -19.4 | -18.6 |
+| A new leader | | | | 2.52 | | | | 2.29 | | |
+| Pushes taken in: half | 0.44 | 0.44 | 0.44 | | 0.45 | 0.50 | 0.55 | | 0.51 | 0.51 |
+| 90% | 0.54 | 0.56 | 0.55 | | 0.55 | 0.62 | 0.88 | | 0.69 | 0.65 |
+| The last | 1.42 | 1.02 | 1.01 | | 1.38 | 1.16 | 1.93 | | 1.45 | 1.31 |
+| Ranked | 1.48 | 1.10 | 1.11 | 2.56 | 1.70 | 1.38 | 2.52 | 2.37 | 2.65 | 1.47 |
+| Committed, as the leader learns | 2.30 | 1.98 | 1.95 | 3.50 | 2.64 | 2.53 | 3.73 | 3.62 | 3.80 | 2.51 |
+| **First read, with every healthy cloudlet** | **2.10** | **1.81** | **1.83** | **3.28** | **2.42** | **2.36** | **3.58** | **3.56** | **3.86** | **2.53** |
+| Before the fixes | 2.68 | 2.31 | 2.94 | 7.96 | 3.65 | 3.65 | 4.97 | 7.52 | 4.63 | 3.23 |
+| Times the limit | 1.4 | 1.2 | 1.2 | 2.1 | 1.6 | 1.5 | 2.3 | 2.3 | 2.5 | 1.6 |
+| Read at the last hub that is up | 2.32 | 2.03 | 1.96 | 3.53 | 2.78 | 2.70 | 3.80 | 3.75 | 4.04 | 2.88 |
+| All 300 districts read there | 2.60 | 2.56 | 2.36 | 4.08 | 3.09 | 3.16 | 4.77 | 5.14 | 4.88 | 3.55 |
+| A first photo for all of the top 25 | 2.1 | 1.8 | 1.8 | 3.3 | 2.4 | 2.4 | 3.6 | 3.6 | 3.9 | 2.5 |
+| Healthy cloudlets that the first ranking lacked | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Revisions | 2 | 30 | 39 | 27 | 34 | 17 | 1 | 2 | 4 | 2 |
+| The leader's CPU-s | 45 | 78 | 135 | 144 | 441 | 384 | 104 | 116 | 119 | |
+| Of that, in answering HTTP | 12 | 21 | 26 | 22 | 31 | 24 | 17 | 25 | 22 | |
+| The busier follower's CPU-s | 21 | 30 | 43 | 58 | 68 | 52 | 32 | 63 | 29 | |
+| The host's share of the leader's machine | 0% | 27% | 11% | 16% | 7% | 29% | 35% | 20% | 37% | 10% |
+| And of the worst cloudlets' machine | 2% | 21% | 38% | 66% | 22% | 48% | 70% | 59% | 49% | 49% |
+
+**The steady goals are still missed:** 2.4 s at the median, and 3.9 s at worst. Six of eight steady epochs are within twice the limit. Both failovers met their goal, but one in the next section did not. The hosts were busier than in the first run.
+The whole fleet's first ranking was committed 1.9 s after its cut, and not 90. A hub reached 2.2 GB. A cloudlet took 13.7 KB an epoch with photos, against 14.8.
+
+With the site lost, [the successor ranks during its election](an-understudy.md). The trace does not time what it takes in then, so its pushes are blank. The last epoch's profiles were not whole.
+
+| Single requests | How many | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| A receipt | 166,667 | 5 ms | 173 ms | 3.6 s |
+| A call, from its receipt to the board | 663 | 1.7 s | **11 s** (goal 5) | 34 s |
+| A district's row shows its first photo | 11,503 | 4.1 s | over 60 s, in 185 rows | |
+
+Until 90% of the steady pushes were in, cloudlets computed for under 1% of the time, and were on disk for up to 0.5%. They were not yet sending for 21% to 25%, sent for 2% to 4%, and waited 37% to 58% for the distance and 18% to 35% for others.
+The leader used 23% to 39% of its cores and was on disk for up to 3%. Its line sent for 21% to 29% inward, and 38% to 52% outward. During an election, the successor used 31% and 44% of its cores.
+
+Of the last five in eight steady epochs, 21 of 40 were slow links. Most others lost a packet, or were on a slower machine: in epochs 7 and 9 they sent their first packet up to 0.9 and 0.6 s after the cut.
+
+### Two more runs
+
+Each had the same workload on nine machines, with fewer epochs. No first ranking lacked a healthy cloudlet, and no ranking was wrong. Failovers are bold.
+
+| Commit | First read in each epoch, s | Rankings checked; of districts |
+|---|---|---|
+| 8f2270f4, among the fixes | 2.12, 2.15, **3.60**, 2.20, 2.61, **7.17** | 140; 40,200 |
+| 2fd17800, with the last fixes to failovers and first reads | 1.85, 1.87, 1.83, **5.70**, 2.63, 2.77, 2.28, **3.67** | 152; 45,300 |
+
+- **The 7.17 s.** The last 69 dark cloudlets returned at that very cut, and Hellos replaced the stand-ins in the middle of the ranking. 2fd17800 has the fix, but that case was not run again at this size.
+- **The 5.70 s.** The successor had 1,533 of 1,536 copies. One healthy slow link, of which it had none, was heard at 4.42 s and answered at 4.95. Why its copy was missing is not traced.
+- **The first of these runs had three violations.** Three calls were on two hubs' boards, but not on the third's. That hub was restarted 10 s before the run ended, and had not caught up. Whether its replies said so was not recorded.
+- At 2fd17800 calls took 4.9 s in the slowest 1%, and 41 s at worst. A hub reached 2.3 GB.
+
+## What stands in the way
+
+| Gap | Worth | The measurement | What might close it |
+|---|---|---|---|
+| The slow links and the hubs' distance | 1.55 s | The limit | Nothing, short of leaving those links out |
+| Giving up on a link, and beginning the step again | up to 1.2 s | In epochs 7 and 9 the leader gave up at 1.38 s on a cloudlet that came at 1.42 and 1.45. From the last push it then computed for 1.5 and 2.7 CPU-s. Without that it takes 0.2 to 0.4 | Keep the step's work when one cloudlet leaves or returns |
+| Late cloudlets on busy machines | 0.2 to 0.8 s | First packets at up to 0.9 s, where a host took 70% | It is the test's own: 333 cloudlets share 8 cores. It also sets off the row above |
+| From the ranking to the first read | 0.3 to 0.9 s above one way | 0.6 to 0.7 s in the first three epochs, and 1.0 to 1.2 with a full window. The leader's line sends for 33% to 61% of the commit | Fewer bytes in the entry. How the rest splits between BBR's pace and the follower's work is not measured |
+| The election | 2.3 to 2.5 s | The cloudlets wait 80% of the time for it | [A shorter timeout](a-quicker-election.md), at the risk of needless elections |
+| A copy that the successor lacks | 2.6 s | One failover of four | Not known |
+| Revisions | 12 CPU-s each, against 15 for a whole epoch | In epoch 5's busiest 190 s, of 334 CPU-s the collector took 71 and `step.Rank` 64, mostly in growing the catalog | Grow it only by the newcomers' reports |
+| Calls | 11 s in the slowest 1% | Not traced in this run. Before the fixes, a failover delayed them for two minutes | |
+| The line out | 18 to 30 s, at five times the peak | See [the limits](#the-limits) | Keep heavy senders on slow links quiet |
+
 ## Earlier runs
 
 Two runs of seven epochs had TCP that lost nothing, and a queue of 256 KiB. All 800 dark cloudlets returned at once.
@@ -149,6 +221,10 @@ The seeds are 700105, 700110, 700130 and 700120. The independent count checked 1
   It is paid when a whole fleet is new. The hub then published the newest ranking and every older one within 46 s. That start spoilt both steady epochs, so a settled fleet of 5,000 is not measured.
 - **Hostile traffic with a return just before the cut: many exchanges.** 800 cloudlets brought reports that Learn had not seen. The ranking took 11 exchanges, 3 restarts and 1,706 pulls, and the leader computed on two cores throughout. It waited for cloudlets that had only just come back.
   The same traffic took 2.5 s in the epoch before. The two causes were not run apart.
+
+**Five times the peak ran again at 8106984e,** with real TCP and loss, before [the changes for that load](five-times-the-peak.md). Three steady epochs took 2.7, 29.7 and 17.9 s, and the last two first rankings lacked one and two healthy cloudlets. All 12 rankings and 3,300 of districts were right.
+26 cloudlets were not quiet, and the late ones seemed to be heavy senders at 22 kbps. The line out was 80% busy, and Learn's commit took 4 to 7 s. The later changes were not run at this size.
+A new fleet's frames are no longer sent: the first questions took 96 KB in all.
 
 ## Power cuts
 
