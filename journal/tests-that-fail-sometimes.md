@@ -142,3 +142,8 @@ The one was `TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader`. Its lea
 
 `TestAHubInAMinorityRanksWhatItReaches` failed once in a full run at 48d2fb34: a call had been acknowledged twice. The hubs had just lost each other for a few seconds on the busy machine. The rig sends a decision until it gets 200, and had no `Idempotency-Key`, which the manual asks for.
 That a try was committed but not answered is inferred from the log, and was not staged. The rig now sends a key. No assertion, limit or workload changed. Nobody else has read this change.
+
+## Two more in the next full run, at 2d3a6b8b
+
+- **`TestDeployments`, webhooks through a failover,** said that a feed was sent personal details. It looked for "555" anywhere in the pushes, which a time's or an ID's digits can give by chance. The push was not kept, so that is inferred. It now looks for 555 beside either other part of the number, in any punctuation, and for the address as before. Nobody else has read this change.
+- **`TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown`,** without scripts, found the form empty after Back. It then passed 200 times beside that run's load. **It is not traced, and not changed.** A guess: without scripts only the browser keeps the text, and it had not yet noted the form when the error page came.
