@@ -156,15 +156,24 @@ func (s *server) presentEvent(row *calls.Row) *string {
 	if row.Event == nil {
 		return s.eventOfCall(row)
 	}
-	known, _ := s.Ledger.Catalog()
-	if named, err := catalog.ParseID(*row.Event); err == nil {
-		if id, ok := known.Resolve(named); ok {
-			return new(id.String())
-		} else if s.Ledger.IsEventOfAnEndedOperation(uint64(named)) {
-			return s.eventOfCall(row)
-		}
+	named, err := catalog.ParseID(*row.Event)
+	if err != nil {
+		return row.Event
 	}
-	return row.Event
+	known, _ := s.Ledger.Catalog()
+	if id := s.presentID(known, named); id != 0 {
+		return new(id.String())
+	}
+	return s.eventOfCall(row)
+}
+
+// presentID returns what the event that a call names goes by now, or 0 if it has stayed behind in an ended operation.
+func (s *server) presentID(known *catalog.Catalog, named catalog.ID) catalog.ID {
+	id, _ := known.Resolve(named)
+	if id = cmp.Or(id, named); s.Ledger.IsEventOfAnEndedOperation(uint64(id)) && known.Find(id) == nil {
+		return 0
+	}
+	return id
 }
 
 // eventOfCall matches a row of the last hour whose calls came before its event was known.

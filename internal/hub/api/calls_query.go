@@ -124,18 +124,12 @@ func (s *server) keepEvent(q *calls.Query, name string) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "%q is no ID of an event; give one such as E-142", name)
 	}
-	present := func(id catalog.ID) catalog.ID {
-		if now, ok := known.Resolve(id); ok {
-			return now
-		}
-		return id
-	}
-	id = present(id)
+	id = cmp.Or(s.presentID(known, id), id)
 	event, isKnown := known.Describer(rules).Describe(id)
 	q.InEvent = func(given uint64, at *geo.Point) bool {
-		switch {
-		case given != 0:
-			return present(catalog.ID(given)) == id
+		switch named := s.presentID(known, catalog.ID(given)); {
+		case named != 0:
+			return named == id
 		case at == nil || event.Location == nil:
 			return isKnown
 		}

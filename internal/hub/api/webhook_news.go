@@ -58,7 +58,7 @@ func pushData(data any) json.RawMessage {
 
 // graveScenes returns those that want a team.
 func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news push.News) {
-	wanting, err := s.Calls.Wanting(ctx, reader.Districts, graveUrgency, s.Now())
+	wanting, err := s.Calls.Wanting(ctx, reader.Districts, graveUrgency, s.Now(), s.Ledger.RealInTheDrill())
 	if err != nil || wanting.Partial {
 		news.Lacking = []push.Type{push.GraveScene}
 	}
@@ -67,9 +67,9 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 		item := push.Item{Type: push.GraveScene, Urgency: one.RankAt(wanting.Now).Urgency}
 		item.Describe = func() json.RawMessage { return s.describeScene(one, reader, wanting.Now) }
 		for _, m := range one.Members {
-			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m)))
+			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m), wanting.Real[m.Row]))
 			item.Keys = append(item.Keys, key)
-			if m.Return.After != 0 {
+			if m.Return.After != 0 || wanting.Real[m.Row] {
 				item.Returned = append(item.Returned, key)
 			}
 		}
@@ -78,9 +78,13 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 	return news
 }
 
-// standingOf changes when a call comes back, or when a team would be sent elsewhere for it. The ledger keeps it, so it must be the same in every release.
-func standingOf(m *scene.Member, to scene.Destination) uint64 {
-	text := make([]byte, 0, 80)
+// standingOf changes when a call comes back, when a team would be sent elsewhere for it, or when it turns out to be no part of a drill.
+// The ledger keeps it, so it must be the same in every release.
+func standingOf(m *scene.Member, to scene.Destination, isRealInADrill bool) uint64 {
+	text := make([]byte, 0, 88)
+	if isRealInADrill {
+		text = append(text, "real"...)
+	}
 	for _, n := range []uint64{
 		m.Return.After, to.House, to.Building, uint64(to.Qualifiers[0]), uint64(to.Qualifiers[1]), uint64(to.Qualifiers[2]), uint64(to.Block.Lat), uint64(to.Block.Lon),
 		uint64(to.Street), uint64(to.Rest),

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -142,6 +143,37 @@ func TestAFloodIsNotPushedAndTheGravestGoesFirst(t *testing.T) {
 	d.Call("p0", trapped, prank, dying)
 	if pushed := d.look(); len(pushed) != 2 || pushed[0].ID != "S-p0-3" {
 		t.Errorf("it pushed %v", pushed)
+	}
+}
+
+// In a drill, each scene with a real victim has been pushed as real, in whichever order she and the actors at her address write.
+func TestARealVictimInADrillIsPushedAsReal(t *testing.T) {
+	for seed := range uint64(8) {
+		d, dice := newDispatcher(newHub(t)), rand.New(rand.NewPCG(seed, 1))
+		d.publish(0, 0, "a")
+		if err := d.ledger.MarkDrill(d.Now()); err != nil {
+			t.Fatal(err)
+		}
+		hasVictim, toldAsReal := map[string]bool{}, map[string]bool{}
+		for seq := range uint64(12) {
+			phone := dice.IntN(6)
+			plea := pleaAt(seq+1, fmt.Sprint("phone-", phone), 10+phone%3)
+			if dice.IntN(3) == 0 {
+				plea.Plight.Signs |= plight.NoDrill
+				hasVictim[plea.Place] = true
+			}
+			d.Call("p0", plea)
+			queued := len(d.queue.Waiting)
+			d.look()
+			for _, p := range d.queue.Waiting[queued:] {
+				if one := decode[map[string]any](t, string(p.Data)); one["real"] == true {
+					toldAsReal[fmt.Sprint(one["title"])] = true
+				}
+			}
+			if again := d.look(); !maps.Equal(hasVictim, toldAsReal) || len(again) > 0 {
+				t.Fatalf("seed %d: victims are at %v, %v were pushed as real, and a second look pushed %v", seed, hasVictim, toldAsReal, again)
+			}
+		}
 	}
 }
 

@@ -114,9 +114,9 @@ func (x index) sift(q *Query) []turnSpan {
 // byTurn goes through a line from a key on, or from its beginning if that is nil. It leaves out most rows that lack the query's words or kind.
 func (x index) byTurn(q *Query, line uint64, from []byte) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
-		spans, oldestFirst := x.spansOf(q), q.Order == Oldest
+		spans, oldestFirst := slices.All(x.spansOf(q)), q.Order == Oldest
 		if !oldestFirst {
-			slices.Reverse(spans)
+			spans = slices.Backward(x.spansOf(q))
 		}
 		needed := [][]byte{[]byte(q.Kind)}
 		for _, sought := range q.Search {

@@ -51,13 +51,17 @@ func TestAnyQueryGivesWhatFilteringAndSortingAllRowsWould(t *testing.T) {
 			rare := func(n int) int { return min(int(dice.ExpFloat64()*float64(n)/7), n-1) }
 			c.Seq += 1000 // so that no ID has a sought number
 			c.Text, c.Kind, c.Event, c.Flood = words[rare(len(words))]+" "+words[rare(len(words))], kinds[rare(len(kinds))], uint64(rare(5)), n%9 == 0
+			if n/sieveTurns == 1 || n == sieveTurns-1 { // A search passes over a whole sieve in the middle.
+				c.Text, c.Kind = "help", ""
+			}
 			c.Plight, c.Ticked = plight.Plight{Signs: plight.Signs(dice.IntN(8)) * plight.Trapped, People: dice.Int32N(3)}, n%2 == 0
 			c.Received = noon.Add(time.Duration(dice.IntN(40)) * 10 * time.Minute)
 		}))
 	}
 	d.deliver(many...)
-	for i, row := range d.rows()[:30] {
-		must(d.Decide(t.Context(), call.Decision{ID: row.ID, State: anyState[i%3], By: "ops"}, noon))
+	undecided := d.rows()
+	for i, n := range dice.Perm(len(undecided))[:60] {
+		must(d.Decide(t.Context(), call.Decision{ID: undecided[n].ID, State: anyState[i%3], By: "ops"}, noon))
 	}
 	all := d.rows()
 	defer func(usual uint64) { fewTurns = usual }(fewTurns)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"crest/internal/hub/access"
+	"crest/internal/model/call"
 	"crest/internal/model/scene"
 )
 
@@ -13,15 +14,18 @@ type Wanting struct {
 	Scenes []*scene.Scene
 	// Now is the time up to which their waits are counted.
 	Now time.Time
+	// Real has, in a drill, the rows of those scenes that are no part of it.
+	Real map[uint64]bool
 	// Partial means that some rows that are not closed are in no scene.
 	Partial bool
 }
 
 // Wanting returns those of at least some urgency. It gives ErrBehind until the index has the whole journal, without which a scene may lack its team or its closing.
-func (r *Register) Wanting(ctx context.Context, districts access.Districts, urgency int, now time.Time) (found Wanting, _ error) {
+// isReal is as in a Choice.
+func (r *Register) Wanting(ctx context.Context, districts access.Districts, urgency int, now time.Time, isReal func(string, *call.Call) bool) (found Wanting, _ error) {
 	keeps := (&SceneQuery{Districts: districts}).keeper()
 	err := r.viewWhole(ctx, func(x index) error {
-		return r.withScenes(x, func(g *grouping) error {
+		err := r.withScenes(x, func(g *grouping) error {
 			found = Wanting{Now: now.Truncate(waitStep), Partial: g.isPartial}
 			order := g.orderAt(found.Now, false)
 			for i := 0; i < len(order) && !order[i].Last && order[i].Urgency >= urgency; i++ {
@@ -31,8 +35,24 @@ func (r *Register) Wanting(ctx context.Context, districts access.Districts, urge
 			}
 			return nil
 		})
+		if isReal != nil {
+			found.Real = newReader(x, isReal).realRowsOf(found.Scenes)
+		}
+		return err
 	})
 	return found, err
+}
+
+func (r *reader) realRowsOf(scenes []*scene.Scene) map[uint64]bool {
+	rows := map[uint64]bool{}
+	for _, s := range scenes {
+		for _, m := range s.Members {
+			if found := r.row(m.Row); found != nil && r.hasRealSender(found) {
+				rows[m.Row] = true
+			}
+		}
+	}
+	return rows
 }
 
 // AsListed returns a scene as a list has it, or ErrNoScene if it has changed.
