@@ -57,6 +57,8 @@ type inquiry struct {
 	copy  *question
 	// noted, unless nil, asks whether the saved row has this one's notes.
 	noted *question
+	// savedCall, if it is noted, is the same for each line of one call.
+	savedCall claim
 }
 
 func (in *inquiry) ask(form *item, to int, former bool) *question {
@@ -245,7 +247,7 @@ func (s *sender) plan(inquiries []*inquiry, later *laterLines) (fresh [][]*item,
 	fresh, strays = make([][]*item, len(s.router.cloudlets)), map[stray]bool{}
 	claimed := map[claim]*item{}
 	for _, in := range inquiries {
-		if later.takesInTurn(in.item) || s.skips(in) {
+		if later.takesInTurn(in.item) || later.takesReturning(in) || s.skips(in) {
 			continue
 		}
 		now := in.asked(in.to)
@@ -260,14 +262,14 @@ func (s *sender) plan(inquiries []*inquiry, later *laterLines) (fresh [][]*item,
 		in.followOriginal()
 		in.settle(fate{true, in.to, in.ID, 0})
 		key := claim{in.to, in.Reporter, in.ID}
-		if first := claimed[key]; first != nil && first.notes() != in.notes() {
-			later.take(in.item, false)
+		if first := claimed[key]; first != nil && later.takesLineOf(key, in.item, first.notes() != in.notes()) {
 			continue
 		} else if first != nil {
 			s.progress.add(Counts{Repeated: 1})
 			continue
 		}
 		claimed[key] = in.item
+		later.noteSent(in)
 		if s.used[in.to] = true; in.to != s.router.own(in.item) && in.apart == nil {
 			strays[stray{in.senderKey(), s.router.cloudlets[in.to].ID}] = true
 		}

@@ -29,6 +29,7 @@ func (in *inquiry) askNoted() {
 	found := in.questions[i]
 	in.noted = &question{to: found.to, Report: found.Report, form: found.form, former: true}
 	in.noted.Remarks, in.noted.Row = in.notes(), in.Report.Row
+	in.savedCall = claim{found.to, in.Reporter, withSuffix(in.ID, in.gist())}
 }
 
 // hasNewNotes leaves out a row that cannot be corrected if an earlier release saved it, since that kept no notes to compare.
@@ -63,15 +64,14 @@ func (s *sender) waitsForLaterLines(in *inquiry, found *question) bool {
 	if in.noted == nil || s.hasAllRows {
 		return false
 	}
-	saved := claim{found.to, in.Reporter, withSuffix(in.ID, in.gist())}
-	if s.returning[saved] != nil {
-		delete(s.returning, saved)
+	if s.returning[in.savedCall] != nil {
+		delete(s.returning, in.savedCall)
 		s.progress.add(Counts{Repeated: 1})
 	}
 	if in.noted.answer.NotedOver == 0 {
 		return false
 	}
-	s.returning[saved], s.used[found.to] = in, true
+	s.returning[in.savedCall], s.used[found.to] = in, true
 	in.settle(fate{true, found.to, found.ID, found.answer.Seq})
 	return true
 }

@@ -98,8 +98,8 @@ func (s *sender) flush(ctx context.Context) {
 }
 
 func (s *sender) deliver(ctx context.Context, inquiries []*inquiry) {
-	var later laterLines
-	fresh, strays := s.plan(inquiries, &later)
+	later := newLaterLines()
+	fresh, strays := s.plan(inquiries, later)
 	if err := s.strays.note(strays); err != nil {
 		for one := range strays {
 			to := s.router.byID[one.cloudlet]
