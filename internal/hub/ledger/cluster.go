@@ -28,7 +28,13 @@ type clusterMemory struct {
 	born, guessed, heard int64
 	doubted, cleared     int64
 	lost                 bool
-	clock                *ClockCorrection
+	clock                *corrections
+}
+
+// corrections are the last one of the clock, and those before it.
+type corrections struct {
+	*ClockCorrection
+	before *corrections
 }
 
 // ClockCorrection is an operator's word that the time was To when the fleet's clock read At.
@@ -98,7 +104,22 @@ func (l *Ledger) CorrectClock(c ClockCorrection) error {
 }
 
 // ClockCorrection returns the last correction, or nil.
-func (l *Ledger) ClockCorrection() *ClockCorrection { return l.view().cluster.clock }
+func (l *Ledger) ClockCorrection() *ClockCorrection {
+	if all := l.view().cluster.clock; all != nil {
+		return all.ClockCorrection
+	}
+	return nil
+}
+
+// ForwardStepsSince returns how far operators have put the fleet's clock forward, as far as a cloudlet that was last heard at some time may not know.
+func (l *Ledger) ForwardStepsSince(heard time.Time) (sum time.Duration) {
+	for c := l.view().cluster.clock; c != nil; c = c.before {
+		if !c.To.Before(heard) {
+			sum += max(c.To.Sub(c.At), 0)
+		}
+	}
+	return sum
+}
 
 func (l *Ledger) changeCluster(c clusterCommand) error {
 	if was := l.view().cluster; was.with(&c) == was {
@@ -120,7 +141,10 @@ func (m *memory) decideCluster(c *clusterCommand) (effect, error) {
 func (m *clusterMemory) absorb(c *clusterCommand) { *m = m.with(c) }
 
 func (m clusterMemory) with(c *clusterCommand) clusterMemory {
-	m.id, m.born, m.heard, m.clock = cmp.Or(m.id, c.ID), cmp.Or(m.born, c.Born), max(m.heard, c.Heard), cmp.Or(c.Clock, m.clock)
+	m.id, m.born, m.heard = cmp.Or(m.id, c.ID), cmp.Or(m.born, c.Born), max(m.heard, c.Heard)
+	if c.Clock != nil {
+		m.clock = &corrections{c.Clock, m.clock}
+	}
 	m.doubted, m.cleared = max(m.doubted, c.Doubted), max(m.cleared, c.Cleared)
 	return m
 }

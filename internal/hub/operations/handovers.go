@@ -34,11 +34,9 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		h.Marks = slices.Compact(slices.DeleteFunc(slices.Clone(cursor.Marks[:]), func(m call.Mark) bool { return m.Seq == 0 }))
 		h.Closed, h.CallsFrom = left.Unsent[member.ID], callsFrom.Add(-call.LeadIn).UTC()
 		if slices.ContainsFunc(latest.Producers, func(p ranking.Producer) bool { return p.ID == member.ID }) {
-			h.CountedUntil, h.Drift = latest.EndsAt, s.stepSince(latest.EndsAt)
-		} else if m, isMissing := missing[member.ID]; isMissing {
-			h.Drift = min(max(now.Sub(m.Since), 0)/driftShare, mostDrift) + s.stepSince(m.Since.Add(-2*epoch))
+			h.CountedUntil, h.Drift = latest.EndsAt, s.Ledger.ForwardStepsSince(latest.EndsAt)
 		} else {
-			h.Drift = s.stepSince(time.Time{})
+			h.Drift = s.driftOfUncounted(member.ID, missing[member.ID].Since, now)
 		}
 		for _, stub := range left.Stubs[member.ID] {
 			h.Unfetched = append(h.Unfetched, call.Stub{Origin: stub.Origin})
@@ -59,10 +57,19 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 	return all
 }
 
-// stepSince returns how far an operator has put the fleet's clock forward, if a cloudlet that was last heard at some time may not know.
-func (s *Service) stepSince(heard time.Time) time.Duration {
-	if c := s.Ledger.ClockCorrection(); c != nil && !c.To.Before(heard) {
-		return max(c.To.Sub(c.At), 0)
+// driftOfUncounted returns how far a cloudlet's clock may be behind. missingSince is zero unless the latest ranking lacks it.
+// Each operation's rankings begin that time anew, so one that has not followed into this operation keeps the doubt that it began with.
+func (s *Service) driftOfUncounted(cloudlet string, missingSince, now time.Time) (drift time.Duration) {
+	running, heard := s.Ledger.Operation(), missingSince.Add(-2*s.Ledger.FirstRules().Settings.Epoch())
+	if !missingSince.IsZero() {
+		drift = min(max(now.Sub(missingSince), 0)/driftShare, mostDrift)
 	}
-	return 0
+	hasFollowed := s.Ledger.Progress()[operation.CloudletNode(cloudlet)].Running >= running.ID
+	if !hasFollowed {
+		drift += running.Drift
+	}
+	if !hasFollowed || heard.Before(running.ID.Time()) {
+		heard = running.ID.Time()
+	}
+	return drift + s.Ledger.ForwardStepsSince(heard)
 }

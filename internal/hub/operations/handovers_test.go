@@ -2,6 +2,8 @@ package operations
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
+	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 )
 
@@ -26,5 +29,38 @@ func TestOnlyACloudletThatHasMissedAStepOfTheClockIsInDoubtByIt(t *testing.T) {
 	lt.Commit(t, l, e)
 	if all := (&Service{Ledger: l}).handovers(calls.Unfinished{}, lt.During(lt.Epoch+4)); all["away"].Drift < step || all["linked"].Drift != 0 {
 		t.Errorf("the handovers are %+v", all)
+	}
+}
+
+// However many steps and switches a cloudlet misses, each switch leaves in doubt at least as much as its clock is behind.
+func TestAnAwayCloudletIsInDoubtByAllTheStepsThatItHasMissed(t *testing.T) {
+	for seed := range uint64(12) {
+		dice, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		l := lt.Open(t, dir)
+		err := l.Adopt([]config.Enrolled{{ID: "linked"}, {ID: "away"}})
+		epoch, behind := int64(lt.Epoch), time.Duration(0)
+		for switches := 0; switches < 3 && err == nil; switches++ {
+			missingSince := lt.During(epoch) // Each operation's rankings begin that anew.
+			for range dice.IntN(3) {
+				step := time.Duration(dice.IntN(250)-20) * time.Second
+				err = errors.Join(err, l.CorrectClock(ledger.ClockCorrection{Act: access.Act{By: "Ana", At: lt.During(epoch)}, To: lt.During(epoch).Add(step)}))
+				epoch, behind = epoch+1, behind+step
+			}
+			epoch += 3
+			e := lt.Next(l, epoch)
+			e.Ranking.Complete = false
+			e.Ranking.Producers, e.Ranking.Missing = []ranking.Producer{{ID: "linked"}}, []ranking.Missing{{ID: "away", Since: missingSince}}
+			lt.Commit(t, l, e)
+			epoch++
+			b := (&Service{Ledger: l}).beginning(calls.Unfinished{}, operation.Request{Name: fmt.Sprint("drill ", switches), Drill: true, By: "Ana"}, lt.During(epoch))
+			if b.Handovers["away"].Drift < behind || b.Operation.Drift < behind || b.Handovers["linked"].Drift != 0 {
+				t.Fatalf("seed %d: at switch %d the clock is %v behind, and the handovers are %+v", seed, switches, behind, b.Handovers)
+			}
+			err = errors.Join(err, l.Begin(b), l.Close())
+			l, epoch = lt.Open(t, dir), epoch+3
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

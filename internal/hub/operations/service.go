@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -136,7 +137,11 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 		return ended, err
 	}
 	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
-	now := s.Clock.Now()
+	b := s.beginning(left, r, s.Clock.Now())
+	return b.Operation, as.Begin(b)
+}
+
+func (s *Service) beginning(left calls.Unfinished, r operation.Request, now time.Time) ledger.Beginning {
 	b := ledger.Beginning{
 		Operation: operation.Operation{ID: operation.ID(now.UnixMilli()), Name: r.Name, Drill: r.Drill, By: r.By},
 		Handovers: s.handovers(left, now), Calls: left.Journal(now.UTC()), CallsSeen: left.Entries, Closed: left.Closed, RealCallers: left.RealCallers,
@@ -144,5 +149,5 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 	for _, h := range b.Handovers {
 		b.Operation.Drift = max(b.Operation.Drift, h.Drift)
 	}
-	return b.Operation, as.Begin(b)
+	return b
 }
