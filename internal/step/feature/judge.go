@@ -56,8 +56,12 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Danger && (v.Casualty && !r.MissesCries || r.buriesAPlea(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
-	if v.Dispute && r.onlySoundsOver(inText) {
-		v.Trouble, v.Dispute = true, false
+	if v.Dispute {
+		opinion := r.secondOpinion(inText)
+		if opinion == floods {
+			v.Kinds, v.Guessed = trained.SetOf("flood"), false
+		}
+		v.Trouble, v.Dispute = opinion >= goesOn && v.Kinds != 0, opinion == mayBeOver
 	}
 	switch {
 	case denied != 0 && f.Kinds == 0 && !v.Danger: // The model knows nothing of what is denied.
