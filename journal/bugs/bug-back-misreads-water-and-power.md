@@ -1,6 +1,6 @@
-# "The water came back up" is an all-clear, and "Power from the outage is back" is none
+# "The water came back up" was an all-clear, and "Power from the outage is back" was none
 
-- **Found by** a model tester, with 93 sentences. The second came with [the rules for "out" and "back"](bug-out-and-back-end-troubles.md).
-- **Cause:** "Water" is both a service and a hazard, so no rule overrules the network's leaning to good news. And the rule for a hazard that is back takes the noun next to the verb for its subject.
-- **Not fixed:** A rule could pass over a noun after "from". But "Water from the flood is back" has the same grammar, and would be left to the network, which takes "the fire is back" for good news. "The water is back up" is said of taps too. Only the trouble that the sender had told of can settle these, or training.
-- **Test:** `feature.TestBackIsReadByWhatComesBack`, which is expected to fail, as `returning-water-is-an-all-clear` and `named-trouble-hides-an-all-clear`.
+- **Found by** a model tester, with 93 sentences. A grid of our own then found worse: "the fire has resumed" and "the leak reopened" ended their troubles.
+- **Cause:** The network knows which words come in good news, and hardly who does them. The rules that overruled it listed bad uses, and took the noun next to the verb for the subject. And a trouble that is named only to say which power is meant counted as news.
+- **Fix:** [An all-clear needs the grammar too](../a-sure-all-clear.md), by a list of good uses (`feature/sure.go`). `feature/cause.go` leaves the past cause out of a text that says only that the power, the signal, a road or a bridge is back. It leaves water alone, so "Water from the flood is back" is a flood.
+- **Tests:** `feature.TestBackIsReadByWhatComesBack`, `feature.TestGoodNewsOfOneSortEndsNoTroubleOfTheOther` and `train.TestNewsOfMoreTroubleEndsFewStandingOnes`.

@@ -71,8 +71,20 @@ func TestPleasThatOnlyDescribeTheirDanger(t *testing.T) {
 	}
 }
 
+func TestNewsOfMoreTroubleEndsFewStandingOnes(t *testing.T) {
+	const mostEnded, leastHeard = 4, 134
+	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "sure/first.txt", "sure/blind.txt", "sure/last.txt"))
+	var wrong error
+	if talks.Ended.Had > 0 {
+		wrong = fmt.Errorf("they end %v standing troubles", talks.Ended)
+	}
+	if knownbug.Always(t, "unlisted-subject-ends-a-trouble", wrong); talks.Ended.Had > mostEnded || talks.Heard.Had < leastHeard {
+		t.Error(talks)
+	}
+}
+
 func TestOutAndBackEndFewStandingTroubles(t *testing.T) {
-	const mostEnded, leastHeard = 2, 50
+	const mostEnded, leastHeard = 0, 50
 	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "particles.txt", "particles-later.txt"))
 	if talks.Ended.Had > mostEnded || talks.Heard.Had < leastHeard {
 		t.Errorf("they end %v standing troubles, and %v all-clears are heard", talks.Ended, talks.Heard)

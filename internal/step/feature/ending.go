@@ -55,7 +55,7 @@ func (e *Ending) Ends(t Trouble) bool {
 	case e.News == nil:
 		return t.allKinds()&^e.Kinds == 0
 	}
-	return e.Sureness(t) > e.bar(t)
+	return !e.News.Spared.Has(t.Kind) && e.Sureness(t) > e.bar(t)
 }
 
 func (e *Ending) bar(t Trouble) int32 {

@@ -56,12 +56,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Danger && (v.Casualty && !r.MissesCries || r.buriesAPlea(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
+	var spared KindSet
 	if v.Dispute {
-		opinion := r.secondOpinion(inText)
-		if opinion == floods {
-			v.Kinds, v.Guessed = trained.SetOf("flood"), false
-		}
-		v.Trouble, v.Dispute = opinion >= goesOn && v.Kinds != 0, opinion == mayBeOver
+		spared = r.checkAllClear(&v, inText)
 	}
 	switch {
 	case denied != 0 && f.Kinds == 0 && !v.Danger: // The model knows nothing of what is denied.
@@ -84,7 +81,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		f.Stance, f.Danger, f.Over = Happening, true, nil
 	}
 	if f.Stance == Disputing && f.Over == nil {
-		if f.Over = r.readEnding(f, &v, inText); f.Over == nil {
+		if f.Over = r.readEnding(f, &v, spared, inText); f.Over == nil {
 			f.Stance = Aside
 		}
 	}

@@ -14,7 +14,9 @@ type News struct {
 	Gist trained.Gist
 	// Named are the kinds that the lexicon has any clue to, and About those that the model takes it to be of.
 	Named, About KindSet
-	People       People
+	// Spared are those that it does not surely end, whatever the model makes of it.
+	Spared KindSet
+	People People
 	// Which are the flat and the person that it names.
 	Which Terms
 	// Words are what it speaks of, the most stressed first.
@@ -40,8 +42,11 @@ type arbiter struct {
 func (n *News) Equal(other *News) bool { return reflect.DeepEqual(n, other) }
 
 // readEnding returns what a text that the model has just read says is over. That is nil if it is only narrowly a dispute, and ends no kind.
-func (r *reading) readEnding(f *Features, v *trained.Verdict, inText int) *Ending {
+func (r *reading) readEnding(f *Features, v *trained.Verdict, spared KindSet, inText int) *Ending {
 	over := &Ending{News: r.readNews(f, v, inText), Kinds: ^KindSet(0)}
+	if over.News.Spared = spared; spared != 0 {
+		over.News.Closes, over.News.Recants = false, false
+	}
 	if over.News.Closes {
 		return over
 	}
@@ -155,7 +160,11 @@ func encodeEnding(w *wire.Writer, over *Ending) {
 	for _, set := range [...]uint64{uint64(n.Named), uint64(n.About), uint64(n.People), uint64(n.Which)} {
 		w.Uint(set)
 	}
-	w.Bool(n.Closes)
+	spared := n.Spared
+	if n.Closes {
+		spared |= 1 // which is no kind's bit
+	}
+	w.Uint(uint64(spared))
 	w.Bool(n.Recants)
 	for _, value := range n.Gist {
 		w.Byte(byte(value))
@@ -175,9 +184,10 @@ func (e *Extractor) decodeEnding(r *wire.Reader) *Ending {
 		return over
 	}
 	n := &News{
-		Named: KindSet(r.Uint()), About: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Which: Terms(r.Uint()),
-		Closes: r.Bool(), Recants: r.Bool(), arbiter: e.arbiter,
+		Named: KindSet(r.Uint()), About: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Which: Terms(r.Uint()), arbiter: e.arbiter,
 	}
+	spared := KindSet(r.Uint())
+	n.Spared, n.Closes, n.Recants = spared&^1, spared.Has(0), r.Bool()
 	for i := range n.Gist {
 		n.Gist[i] = int8(r.Byte())
 	}

@@ -1,330 +1,330 @@
 package feature
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
+
+	trained "crest/internal/step/sense"
 )
 
-// Words such as "back", "out" and "gone" only say that a thing has come or left. That is good news if a harm has left or an aid has
-// come, and bad news otherwise: the fire is out, but so is the power. The model leans to an all-clear wherever it sees one of them.
-// So an all-clear needs both the model and the grammar. journal/a-sure-all-clear.md has the rates of error.
+// "Back", "resumed" and "made it" are good news of the power, and bad news of a fire. The model leans to an all-clear wherever it sees
+// such a word. So an all-clear needs the grammar too: a clause about a harm must say, in a listed way, that it has left, and one about an
+// aid that it has come. Any other clause leaves that sort of trouble standing. journal/a-sure-all-clear.md has the rates of error.
 
-// worth says whether it is good that a thing is there.
-type worth uint8
+// nature says what would be good news of a thing. "It" and "water" have several.
+type nature uint8
 
 const (
-	// unsaid is of a thing that only the earlier report can tell the worth of: "the tree", "she", "it".
-	unsaid worth = iota
-	harm
-	aid
-	// anyWater is a harm in a house, and an aid in its taps.
-	anyWater
+	harm      nature = 1 << iota // that it has left
+	aid                          // that it has come
+	structure                    // that it is sound
 )
 
-// The worth of a word goes by its spelling, or else by its symbol or ~topic in the model's word groups.
-var (
-	groupWorths = byWord(map[worth]string{
-		harm: "trouble smell ~cloud ~sewer ~slope ~weather ~chemical ~river ~hole ~rubble",
-		aid:  "supply ~responder ~bridge ~road ~levee ~wall ~perch ~home ~room ~boat ~gadget", anyWater: "~water",
-	})
-	wordWorths = byWord(map[worth]string{
-		harm: "pain pains dolor spark sparks sparking chispas hissing crack cracks",
-		aid:  "pump pumps bomba sandbags sprinkler sprinklers hose extinguisher ladder rope air backup heat heater corriente",
-	})
-)
-
-// motion says whether a thing has come or left.
-type motion int8
-
-const come, left motion = 1, -1
-
-var motions = byWord(map[motion]string{
-	come: "back returned returns returning arrived moving volvio volvieron regreso regresaron vuelto llego llegaron",
-	left: "out off down gone over left stopped finished done acabo acabaron",
+// A word's nature goes by its spelling, or else by its ~topic or symbol in the model's word groups.
+var natures = byWord(map[nature]string{
+	harm:                   "trouble smell ~cloud ~sewer ~slope ~chemical ~river ~hole ~gas ~wire ~tree pain pains dolor sparks chispas hissing slide",
+	aid:                    "~power ~signal ~food ~fuel ~life ~medicine ~tap ~generator corriente phones",
+	structure:              "~bridge ~levee ~wall ~perch",
+	harm | aid:             "~water",
+	harm | aid | structure: "it",
 })
 
-var (
-	// helpingVerbs may stand between a thing and its motion.
-	helpingVerbs = strings.Fields("came come comes coming went go goes going started starting keeps kept then se me nos all both on up")
-	// With "out" or "off", these verbs end their object. The Spanish ones do so alone.
-	cuttingVerbs   = strings.Fields("knock knocks knocked took takes taken wipes wiped blew blown cut cuts shut turned switched put")
-	spanishCutting = strings.Fields("quito quitaron corto cortaron tumbo tumbaron")
-	// leadingOn words make a way of "out" or "down": "down the hall".
-	leadingOn    = strings.Fields("the our my a to into onto through toward towards back")
-	// taming words follow a harm that is back where it belongs.
-	taming       = strings.Fields("control its su where under")
-	prepositions = strings.Fields("from of by in at on near for after since during de del en por tras")
-)
-
-// tiding is what a text says of one thing.
-type tiding struct {
-	// subject is the thing's token, or -1. at is that of its motion.
-	subject, at int
-	motion      motion
-}
-
-// verdict is what the grammar makes of a text that the model takes for an all-clear.
-type verdict uint8
+// tone is a set of the parts that words play in what is said of a thing.
+type tone uint16
 
 const (
-	mayBeOver verdict = iota
-	inDoubt
-	goesOn
-	// floods is goesOn, of water that the model takes for a tap's.
-	floods
+	toneCome   tone = 1 << iota // it is there
+	toneLeft                    // it is not
+	toneWay                     // it is not, unless a place or an object follows: "over the wall"
+	toneTamed                   // it is a harm no more
+	toneMended                  // it is as it should be, whatever it is
+	toneHedge                   // it is not so yet, or no longer, or not here
+	toneVerb                    // a verb that says no more
 )
 
-// secondOpinion returns the worst of a text's last words on each thing.
-func (r *reading) secondOpinion(inText int) (worst verdict) {
-	isHearsay := func(t token) bool { return t.asks || t.own.topic == "hearsay" || t.own.symbol == "that" }
-	if inText > longestClause || slices.ContainsFunc(r.tokens[:inText], isHearsay) {
-		return mayBeOver
+// tones goes by spelling, and else by symbol.
+var tones = byWord(map[tone]string{
+	toneCome: `back returned returns returning resumed reopened restored recovered restarted reconnected finally here come up on open came started
+		volvio volvieron regreso regresaron vuelto restablecido restablecio restablecieron`,
+	toneLeft:           "gone stopped ended done quit died dead nothing paro acabo termino fue paso",
+	toneLeft | toneWay: "out off down over left finished passed away",
+	toneTamed:          "ended working flushing draining dry drying dropped dropping falling fell lower lifting eased faded dissipated settled arrested caught fled custody history bajo seco retiro controlo apago sofocado cerrado",
+	toneMended:         "fine false cancel normally properly buena fixed repaired patched sorted resolved reparado arreglado",
+	toneHedge:          "will would likely almost mostly nearly partly supposed soon tomorrow yesterday briefly elsewhere else casi manana",
+	toneVerb:           "is was has been did got went goes going comes coming took made broke gave let ran cut keeps kept se still already now again not",
+})
+
+func toneOf(w *word) tone {
+	if t, listed := tones[w.text]; listed {
+		return t
 	}
-	if r.fleesAHazard(inText) {
-		return goesOn
+	return tones[w.symbol]
+}
+
+// statement is a clause whose subject has a nature.
+type statement struct {
+	nature nature
+	// subject is a token, and from..to is what is said of it.
+	subject, from, to int
+}
+
+// checkAllClear holds a text that the model takes for an all-clear against the grammar. It returns the kinds that the text must not end.
+// If its only news is that a harm has come or an aid has left, v becomes a trouble. If that news is only not surely good, it becomes an aside.
+func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared KindSet) {
+	if r.onlySoundsOver(inText) {
+		v.Trouble, v.Dispute = true, false
+		return 0
 	}
-	tidings := r.tidings(inText)
-	for n, t := range tidings {
-		isSame := func(later tiding) bool { return later.subject >= 0 && r.isSameThing(later.subject, t.subject) }
-		if t.subject < 0 || slices.ContainsFunc(tidings[n+1:], isSame) {
+	all := r.statements(inText)
+	for n, s := range all {
+		isSame := func(later statement) bool { return later.subject == s.subject }
+		isReplaced := slices.ContainsFunc(all[n+1:], isSame) || r.anyCue(s.to, inText, cueDeed|cueUntrue|cueNone|cueNot)
+		comesBack := r.comesBack(s)
+		// A gloss has too few of the listed words. Beside a denial or "all is well", a clause tells what was really so.
+		if isReplaced || !comesBack && (r.glossed.language != nil || r.anyCue(s.to, inText, cueFine) || r.anyCue(0, s.subject, cueNone|cueNot|cueUntrue)) {
 			continue
 		}
-		said := r.weigh(t, inText)
-		if said != mayBeOver && !r.isOutweighed(t, tidings, inText) {
-			worst = max(worst, said)
-		}
-	}
-	return worst
-}
-
-// isOutweighed reports whether other good news makes a story of some bad. Only a later deed or denial does so for a harm.
-func (r *reading) isOutweighed(bad tiding, all []tiding, inText int) bool {
-	if r.worthOf(bad.subject) != aid && bad.motion == come {
-		return r.anyCue(bad.at+1, inText, cueDeed|cueUntrue|cueNone)
-	}
-	isOtherGood := func(t tiding) bool {
-		return t.subject < 0 || !r.isSameThing(t.subject, bad.subject) && r.weigh(t, inText) == mayBeOver
-	}
-	const sure = cueFine | cueDeed | cueUntrue | cueOpen | cueNone | cueNot
-	return slices.ContainsFunc(all, isOtherGood) || r.anyCue(0, bad.subject, sure) || r.anyCue(bad.at+1, inText, sure|cueHave)
-}
-
-func (r *reading) isSameThing(i, j int) bool {
-	a, b := r.tokens[i].spelling(), r.tokens[j].spelling()
-	return a == b || a.topic != "" && a.topic == b.topic
-}
-
-func (r *reading) worthOf(i int) worth {
-	w := r.tokens[i].spelling()
-	switch known := wordWorths[w.text]; {
-	case known != unsaid:
-		return known
-	case r.isName(i), w.topic == "body":
-		return unsaid
-	case groupWorths["~"+w.topic] != unsaid:
-		return groupWorths["~"+w.topic]
-	}
-	return groupWorths[w.symbol]
-}
-
-// weigh says what one tiding comes to by itself.
-func (r *reading) weigh(t tiding, inText int) verdict {
-	word, next := r.tokens[t.at].own.text, r.after(t.at).own.text
-	end := r.clauseEnd(t.at, inText)
-	switch r.worthOf(t.subject) {
-	case harm:
-		isTamed := r.anyCue(t.at+1, end, cueFine|cueDeed) || r.anyWord(t.at+1, end, taming) && next != "of"
-		isAWay := slices.Contains([]string{"out", "down", "over"}, word) && t.subject < t.at &&
-			(slices.Contains(leadingOn, next) || r.anyWord(t.at+1, end, []string{"control"}) || r.anyCue(t.at+1, end, cueHeight) && next != "of")
+		unsure := r.unsureOf(s)
+		spared |= r.kindsOfNature(unsure, s)
+		isAllNews := s.to == inText && r.clauseStart(s.subject) == 0 && all[0].subject == s.subject
 		switch {
-		case isTamed:
-		case t.motion == come:
-			return goesOn
-		case isAWay, word == "over" && r.before(t.at).own.text == "all":
-			return inDoubt
-		}
-	case aid:
-		if t.motion == left && (t.subject > t.at || r.endsItsClause(t.at, inText) || r.after(t.at).own.cue == cuePlace) {
-			return r.lackOf(t, inText)
-		}
-	case anyWater:
-		isHigh := next == "up" && r.after(t.at+1).own.cue != cueAnd || r.anyCue(t.at+1, end, cueHeight|cueWorse) ||
-			r.anyWord(t.at+1, end, []string{"inside", "adentro", "arriba"}) || next == "over" && r.anyWord(t.at+1, end, determiners) || next == "in" && r.anyWord(t.at+1, end, dwellings)
-		switch {
-		case t.motion == come && isHigh && !r.anyCue(t.at+1, end, cueFine|cueOpen):
-			return floods
-		case t.motion == left && (t.subject > t.at && word != "fue" || r.endsItsClause(t.at, inText) && (word == "off" || word == "finished")):
-			return r.lackOf(t, inText)
+		case unsure&harm != 0 && comesBack && r.isHighWater(s):
+			v.Trouble, v.Dispute, v.Kinds, v.Guessed = true, false, trained.SetOf("flood"), false
+		case unsure == harm && s.nature == harm && comesBack:
+			v.Trouble, v.Dispute = v.Kinds != 0, false
+		case unsure == s.nature && isAllNews && bits.OnesCount8(uint8(s.nature)) == 1:
+			v.Trouble, v.Dispute = s.nature != harm && v.Kinds != 0 && r.hasLeft(s), false
 		}
 	}
-	return mayBeOver
+	return spared
 }
 
-// lackOf says what the loss of an aid comes to. That the crew or the ladder is gone ends nothing, but is no report either.
-func (r *reading) lackOf(t tiding, inText int) verdict {
-	switch w := r.tokens[t.subject].spelling(); {
-	case w.symbol == "supply" && w.topic != "rescuer" && w.topic != "ambulance", w.topic == "bridge", w.topic == "levee":
-		return goesOn
-	case t.subject < t.at && r.clauseEnd(0, inText) == inText:
-		return inDoubt
+func (r *reading) kindsOfNature(n nature, s statement) (kinds KindSet) {
+	if n&harm != 0 {
+		kinds |= r.sorts.comings
 	}
-	return mayBeOver
-}
-
-// tidings returns each coming and going that a text tells of, in order. In "back off" and the like, the last word counts if nothing follows it.
-func (r *reading) tidings(inText int) (all []tiding) {
-	last := -1
-	for i := 0; i < inText; i++ {
-		t := tiding{at: i, motion: r.motionAt(i, inText)}
-		if t.motion == 0 {
-			continue
-		}
-		t.subject = r.subjectOf(i, inText, last)
-		for r.after(i) != nobody && i+1 < inText && motions[r.after(i).own.text] != 0 {
-			if i++; r.endsItsClause(i, inText) && r.tokens[i].own.text != "back" {
-				t.at, t.motion = i, motions[r.tokens[i].own.text]
-			}
-		}
-		if r.isNegated(t) {
-			t.motion = -t.motion
-		}
-		if t.subject >= 0 {
-			last = t.subject
-		}
-		all = append(all, t)
+	if n&aid != 0 {
+		kinds |= r.sorts.lacks
 	}
-	return all
+	if n&structure != 0 {
+		kinds |= r.sorts.breaks
+	}
+	w := r.tokens[s.subject].spelling()
+	if n == s.nature && canFall(r.tokens[s.subject]) {
+		kinds |= r.tokens[s.subject].as.sense.kinds() | r.tokens[s.subject].as.sense.subjects
+	}
+	if isBodily := slices.Contains([]string{"hurt", "vital", "sick", "life", "medicine"}, w.topic) || strings.HasPrefix(w.text, "pain"); isBodily && n != 0 {
+		kinds |= r.sorts.medical
+	}
+	return kinds
 }
 
-// motionAt returns that of token i, or zero. A crew shuts things off to end a danger, so "shut off" counts only for the sender's own.
-func (r *reading) motionAt(i, inText int) motion {
-	text, before := r.tokens[i].own.text, r.before(i).own.text
-	from, to := r.clauseStart(i), r.clauseEnd(i, inText)
-	isOwn := func() bool { return r.anyWord(from, to, possessives) || r.anyWord(from, i, []string{"nos", "me"}) }
+// unsureOf returns those of a subject's natures for which what is said is no sure good news. The model judges denials by itself.
+func (r *reading) unsureOf(s statement) (unsure nature) {
+	var said tone
+	for i := s.from; i < s.to; i++ {
+		said |= r.toneAt(i)
+	}
+	last := r.lastTone(s)
 	switch {
-	case r.isName(i), slices.Contains(determiners, before):
+	case r.anyCue(s.from, s.to, cueNot|cueUntrue) || r.anyWord(s.from, s.to, []string{"no"}) && !r.anyWord(s.from, s.to, []string{"more"}):
 		return 0
-	case slices.Contains(spanishCutting, text) && isOwn(), text == "fue" && before == "se":
-		return left
-	case text == "off" && r.anyWord(from, i, cuttingVerbs) && !isOwn(), text == "out" && before == "turned":
+	case said&toneHedge != 0:
+		return s.nature
+	case said&toneMended != 0, r.anyWord(s.from, s.to, []string{"under"}) && r.anyWord(s.from, s.to, []string{"control"}):
 		return 0
-	case text == "on" && (r.before(i).own.cue == cueVerb || before == "came") && r.endsItsClause(i, inText):
-		return come
+	case r.isPassive(s), last == 0 && (r.tokens[s.from].own.cue == cuePast || r.anyWord(s.from, s.to, belittling)):
+		return 0 // "The hole has been filled." "The smoke was a barbecue."
 	}
-	return motions[text]
+	if last&(toneLeft|toneTamed) == 0 {
+		unsure |= harm
+	}
+	if last&toneCome == 0 && !r.anyCue(s.from, s.to, cueOpen) || last&toneLeft != 0 {
+		unsure |= aid
+	}
+	isInUse := r.anyWord(s.from, s.to, []string{"open", "reopened"}) && r.tokens[s.subject].own.topic != "levee"
+	if !isInUse && !r.anyWord(s.from, s.to, standing) || last&toneLeft != 0 {
+		unsure |= structure
+	}
+	return unsure & s.nature
 }
 
-func (r *reading) endsItsClause(i, inText int) bool {
-	next := r.after(i)
-	return i+1 == inText || next == nobody || next.own.cue&(cueNow|cueBut|cueAnd) != 0 || r.isAdverb(i+1)
-}
+var (
+	belittling = strings.Fields("just only solo")
+	standing   = strings.Fields("back restored working operating there still sigue")
+)
 
-func (r *reading) isNegated(t tiding) bool {
-	for i := t.at - 1; i >= 0 && r.after(i) != nobody && r.standsBetween(i); i-- {
-		if r.tokens[i].own.cue&(cueNot|cueNone|cueCannot) != 0 {
+// isPassive reports whether something was done to the subject. People mostly do what helps.
+func (r *reading) isPassive(s statement) bool {
+	for i := s.from; i+1 < s.to; i++ {
+		w, next := r.tokens[i].own, r.tokens[i+1].spelling()
+		if isDone := strings.HasSuffix(next.text, "ed") && toneOf(next)&^toneTamed == 0 && next.text != "used"; w.symbol == "been" && next.text != "back" || w.cue&(cueVerb|cuePast) != 0 && isDone {
 			return true
 		}
 	}
 	return false
 }
 
-// standsBetween reports whether token i may stand between a thing and its motion.
-func (r *reading) standsBetween(i int) bool {
+// hasLeft reports whether s ends by saying so, as "is back off" does.
+func (r *reading) hasLeft(s statement) bool {
+	last := s.to - 1
+	for last > s.from && r.tokens[last].own.cue == cueNow {
+		last--
+	}
+	return r.toneAt(last)&toneLeft != 0 && r.tokens[last].own.text != "passed"
+}
+
+// lastTone returns that of the last word of s that tells of coming or leaving: "back off" is off.
+func (r *reading) lastTone(s statement) (last tone) {
+	for i := s.from; i < s.to; i++ {
+		t := r.toneAt(i) & (toneCome | toneLeft | toneTamed)
+		// In "dried up" and "gone here", the second word says nothing new.
+		isIdle := last&(toneLeft|toneTamed) != 0 && t == toneCome && r.tokens[i].own.cue&(cueBack|cueDeed) == 0 || last&toneTamed != 0
+		if t != 0 && !isIdle {
+			last = t
+		}
+	}
+	return last
+}
+
+// toneAt is toneOf, in context.
+func (r *reading) toneAt(i int) tone {
+	w, before, next := r.tokens[i].spelling(), r.before(i).own.text, r.after(i).own.text
+	t := toneOf(w)
+	leadsOn := slices.Contains(determiners, next) || slices.Contains([]string{"to", "into", "onto", "through", "toward", "towards", "back"}, next)
+	switch {
+	case w.text == "its" && next != "way" || w.text == "where" || w.text == "under" || w.text == "su": // "back in its banks"
+		return toneTamed
+	case r.isName(i), slices.Contains(determiners, before) && w.text != "back":
+		return 0
+	case w.text == "down" && slices.ContainsFunc(r.tokens[r.clauseStart(i):i], canFall):
+		return 0
+	case w.text == "on" && r.after(i) != nobody && r.after(i).own.cue&(cueNow|cuePlace) == 0 && next != "for" && next != "here":
+		return 0
+	case t&toneWay != 0 && slices.Contains(objectPronouns, before), w.text == "over" && before == "all" && !r.anyWord(max(i-3, 0), i, []string{"it", "its"}):
+		return 0
+	case w.text == "up" && strings.HasSuffix(before, "ed"), w.text == "off" && before == "finished":
+		return 0
+	case w.text == "off" && next == "the":
+		return toneLeft
+	case w.text == "cleared" && leadsOn, next == "its", t&toneWay != 0 && (leadsOn || slices.Contains([]string{"took", "taken", "came", "coming"}, before) && w.text != "down"):
+		return 0
+	case w.text == "out" && next == "of" && r.anyWord(i, i+3, []string{"control", "hand"}):
+		return 0
+	}
+	return t
+}
+
+func canFall(t token) bool {
+	return t.own.topic == "slope" || t.own.topic == "wire" || t.own.topic == "tree" || t.own.text == "slide"
+}
+
+func (r *reading) comesBack(s statement) bool {
+	isReturn := func(t token) bool {
+		return t.own.symbol == "back" || strings.HasPrefix(t.own.text, "re") && toneOf(t.own) == toneCome
+	}
+	return r.lastTone(s) == toneCome && slices.ContainsFunc(r.tokens[s.from:s.to], isReturn)
+}
+
+// isHighWater reports whether water is back where no tap is.
+func (r *reading) isHighWater(s statement) bool {
+	if r.tokens[s.subject].spelling().topic != "water" || r.anyCue(s.from, s.to, cueFine|cueOpen) {
+		return false
+	}
+	return r.anyCue(s.from, s.to, cueHeight|cueWorse) || r.anyWord(s.from, s.to, []string{"up", "inside", "adentro", "arriba"}) ||
+		r.anyWord(s.from, s.to, []string{"in"}) && r.anyWord(s.from, s.to, []string{"house"}) && !r.anyWord(s.from, s.to, []string{"on"})
+}
+
+// statements returns those of a text, in order. A clause that opens with its verb, or with "it", goes on about the last subject.
+func (r *reading) statements(inText int) (all []statement) {
+	if inText > longestClause || slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return t.asks }) {
+		return nil
+	}
+	follows := false
+	for from, to := 0, 0; from < inText; from = to {
+		for to = from + 1; to < r.clauseEnd(from, inText) && r.tokens[to].own.cue != cueAnd; {
+			to++
+		}
+		s, found := r.statementIn(from, to)
+		if isAnaphor := s.subject < 0 || found && r.tokens[s.subject].own.symbol == "it"; found && isAnaphor && follows {
+			s.subject, s.nature = all[len(all)-1].subject, all[len(all)-1].nature
+		}
+		if follows = found && s.subject >= 0; follows {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// statementIn reads the tokens from..to. The subject is -1 if they open with their verb.
+func (r *reading) statementIn(from, to int) (s statement, found bool) {
+	for from < to && r.onlyOpens(from) {
+		from++
+	}
+	if from == to {
+		return s, false
+	}
+	s = statement{subject: -1, from: from, to: to}
+	if r.tokens[from].own.symbol == "back" && from+1 < to { // "Volvió el fuego."
+		if s.subject = r.headOf(from+1, to); s.subject >= 0 {
+			s.nature = r.natureOf(s.subject)
+		}
+		return s, s.nature != 0
+	}
+	if w := r.tokens[from].own; r.natureOf(from) == 0 && r.isVerb(from) && !slices.Contains([]string{"were", "ive", "weve", "theyve", "acabo"}, w.text) {
+		return s, true
+	}
+	if s.subject = r.headOf(from, to); s.subject < 0 {
+		return s, false
+	}
+	s.nature, s.from = r.natureOf(s.subject), s.subject+1
+	if s.from < to && slices.Contains(prepositions, r.tokens[s.from].own.text) { // "the smoke from the kitchen"
+		for s.from++; s.from < to && r.tokens[s.from].own.cue&(cueVerb|cuePast|cueBack|cueHave) == 0; s.from++ {
+			if s.nature == harm|aid && r.natureOf(s.from) == harm {
+				s.subject, s.nature = s.from, harm // "the water from the flood"
+			}
+		}
+	}
+	isBare := s.from >= to || s.from == to-1 && r.tokens[s.from].own.cue == cueNow // "just mud now"
+	hasVerb := !isBare && (r.isVerb(s.from) || r.tokens[s.subject].own.text == "its")
+	return s, hasVerb && s.nature != 0
+}
+
+var prepositions = strings.Fields("from of in at near after de del en")
+
+// onlyOpens reports whether token i may stand before a subject, and says nothing.
+func (r *reading) onlyOpens(i int) bool {
 	w := r.tokens[i].own
-	const verbs = cueVerb | cuePast | cueHave | cueNow | cueStill | cueNot | cueNone | cueCannot
-	return r.tokens[i].pronoun() == 0 && (w.cue&verbs != 0 || r.isAdverb(i) || slices.Contains(helpingVerbs, w.text) || slices.Contains(cuttingVerbs, w.text))
+	return w.cue&(cueAnd|cueBut|cueNow) != 0 || w.symbol == "skip" || w.text == "then" || slices.Contains(determiners, w.text) || slices.Contains(interjections, w.text)
 }
 
-func (r *reading) isAdverb(i int) bool {
-	w := r.tokens[i].own
-	return w.symbol == "skip" && !slices.Contains(determiners, w.text) || w.text == "too" || w.text == "otra"
-}
-
-// subjectOf returns the token of the thing whose motion is token i, or -1. "It", or no word at all, stands for the last thing.
-func (r *reading) subjectOf(i, inText, last int) int {
-	from, head := r.clauseStart(i), i-1
-	for head >= from && r.standsBetween(head) {
-		head--
+// headOf returns the last of the words with a nature that open the tokens from..to, as in "the gas leak", or -1.
+func (r *reading) headOf(from, to int) int {
+	for from < to && r.onlyOpens(from) {
+		from++
 	}
-	opens := head < from || r.tokens[head].own.cue&(cueAnd|cueBut) != 0
-	comesFirst := opens && r.tokens[i].own.text != "back" || slices.Contains(cuttingVerbs, r.before(i).own.text) || slices.Contains(spanishCutting, r.tokens[i].own.text)
-	if object := r.nounAfter(i, inText); object >= 0 && comesFirst {
-		return object
-	}
-	if opens || r.tokens[head].own.symbol == "it" {
-		return last
-	}
-	for { // "the smoke from the kitchen"
-		start := r.phraseStart(head, from)
-		if start-2 < from || !slices.Contains(prepositions, r.tokens[start-1].own.text) || r.tokens[start-2].own.cue&^cueBad&^cueHeight != 0 {
-			return head
-		}
-		if r.worthOf(start-2) == anyWater && r.worthOf(head) == harm { // "the water from the flood"
-			return head
-		}
-		head = start - 2
-	}
-}
-
-// nounAfter returns the last word of the thing that follows token i, if its worth is known, and else -1.
-func (r *reading) nounAfter(i, inText int) int {
-	found := -1
-	for ; i+1 < inText && r.after(i) != nobody; i++ {
-		if r.worthOf(i+1) != unsaid {
-			found = i + 1
-		} else if found >= 0 || !slices.Contains(determiners, r.tokens[i+1].own.text) {
-			break
-		}
-	}
-	return found
-}
-
-// phraseStart returns the first token of a thing's own words, as in "the lumber yard" and "12 Elm Street".
-func (r *reading) phraseStart(head, from int) int {
-	const mostWords = 4
-	for start := head; start > from && head-start < mostWords; start-- {
-		switch before := r.tokens[start-1].own; {
-		case slices.Contains(determiners, before.text):
-			return start - 1
-		case slices.Contains(prepositions, before.text):
-			return start
-		case before.cue&^cueBad&^cueHeight != 0 && before.class != number:
-			return head
-		}
+	head := -1
+	for i := from; i < to && r.natureOf(i) != 0 && (head < 0 || r.tokens[head].own.symbol != "it" && !looksLikeVerb(r.tokens[i].own.text)); i++ {
+		head = i
 	}
 	return head
 }
 
-// fleesAHazard finds "fire! they are running out": the hazard's clause has no news, and those who are out are people.
-func (r *reading) fleesAHazard(inText int) bool {
-	first := r.clauseEnd(0, inText)
-	if first == inText || !r.anyHazard(0, first) || r.anyCue(0, first, goodNews) || first > longestCry {
-		return false
+func (r *reading) natureOf(i int) nature {
+	w := r.tokens[i].spelling()
+	if r.isName(i) || w.symbol == "it" && w.text != "it" && w.text != "its" || slices.Contains([]string{"trapped", "missing", "dead", "dying", "drown"}, w.topic) {
+		return 0
 	}
-	const otherNews = cueFine | cueDeed | cueUntrue | cueNot | cueNone | cueBut | cuePast
-	if last := r.clauseEnd(first, inText); last != inText || r.anyHazard(first, last) || r.anyCue(0, inText, otherNews) {
-		return false
-	}
-	for i := first + 1; i < inText; i++ {
-		symbol, _ := r.tokens[i].own.group()
-		if isLeaving := symbol == "out" || r.tokens[i].own.text == "outside"; isLeaving {
-			return slices.ContainsFunc(r.tokens[first:i], isPeople) && !r.anyWord(first, inText, []string{"it", "put", "putting", "back"})
+	for _, key := range [...]string{w.text, "~" + w.topic, w.symbol} {
+		if n := natures[key]; n != 0 {
+			return n
 		}
 	}
-	return false
+	return 0
 }
 
-// longestCry is how many words a clause may have that only names a hazard.
-const longestCry = 2
-
-// hazardTopics are the model's word groups for troubles that people flee.
-var hazardTopics = strings.Fields("fire smoke flood leak violent theft outage")
-
-func isPeople(t token) bool {
-	symbol, _ := t.own.group()
-	return t.pronoun()|t.own.person != 0 || symbol == "everyone"
-}
-
-func (r *reading) anyHazard(from, to int) bool {
-	return slices.ContainsFunc(r.tokens[from:to], func(t token) bool { return !t.listed && slices.Contains(hazardTopics, t.own.topic) })
+func (r *reading) isVerb(i int) bool {
+	w := r.tokens[i].spelling()
+	return toneOf(w) != 0 && w.text != "on" || strings.HasSuffix(w.text, "ed") && looksLikeVerb(w.text)
 }

@@ -1,0 +1,43 @@
+# An all-clear needs two judges
+
+## The problem
+
+"The water came back up" and "the fire is back down the hall" were read as all-clears. [Rules for "out" and "back"](bugs/bug-out-and-back-end-troubles.md) had listed three bad uses, and each tester found a fourth.
+
+We wrote two sets of later messages before any change. Then we crossed 18 reports with their subjects and with about 130 pieces of bad news. That grid showed that "back" was the small part: the network also ended a fire for "the fire has resumed", a flood for "the water made it inside", and a levee's leak for "the levee finally went", several of them more surely than for "the fire is out". It has learnt which words come in good news, and hardly who does them.
+
+## Options
+
+Standing troubles that are ended; all-clears that are heard. A model wrote and labelled every sentence, to mislead, and the same model wrote the rules.
+
+| Design | First set, of 115; 67 | Grid, of 3,553 | Blind set, of 90; 51 | Last set, of 60; 36 | Six older sets, of 355; 248 |
+|---|---|---|---|---|---|
+| The network, and three rules | 9; 57 | 537 | 4; 42 | 15; 31 | 2; 206 |
+| A list of bad uses: a harm that comes, or an aid that leaves ("Overrule an all-clear whose harm comes or whose aid leaves") | 2; 57 | 403 | not run | not run | 1; 204 |
+| A list of good uses (chosen) | 1; 60 | 12 | 2; 43, then 0; 43 | **3; 31** | 0; 206 |
+
+The rules were tuned on the first set and the grid, and mended by the blind set's two misses. **Only the last set is a fair test**: a quarter of its misleading messages ended a trouble, and now one in twenty does. One more rule was tried for its misses, and changed nothing.
+
+Training was not tried again. It had gained on "out" and "back", but each training misreads other sentences, and nothing in it makes doubt fall on the safe side.
+
+## The design
+
+`feature/sure.go` runs only on a text that the network takes for an all-clear. It finds each clause whose subject is a harm (fire, pain, looters), an aid (power, food) or a structure (levee, roof). The clause must say, in a listed way, that the harm has left, the aid has come or the structure is sound. Otherwise the message *spares* that sort of trouble, whatever the network makes of the pair.
+
+"It" and "water" can be either, and only the earlier report tells which. So the spared kinds travel with the message, in the byte that held one flag: "it is back" ends an outage, and can end no fire.
+
+A harm that is back, or an aid that has left, is a report of trouble. Water that is back up, or in the house, is a flood. A lone clause that is only not surely good is an aside.
+
+## What failed
+
+- **An aside for every doubt** lost "it's back on", which a settled reading needs, and "the ambulance left with her".
+- **No exception for passives** lost "the sinkhole has been filled" and "it has been taken care of". There are too many verbs of mending to list, and what is done to a thing mostly helps. So the network alone judges those, and denials.
+- **The same lists for French, Creole and Vietnamese** lost 20 taught all-clears, since a gloss has other words. Only a harm that is back overrules there.
+
+## Cost
+
+Of 10,830 taught all-clears, 29 are no longer heard, such as "fever broke" and "the seawall did its job". A message that spares something takes up to five more bytes. All of it is integers and tables, so every processor reads alike. The time to read a report did not change measurably, since few are all-clears.
+
+## What is left
+
+A subject that no list has is judged by the network alone: "the repair gave out" ends a gas leak. That is `unlisted-subject-ends-a-trouble`. People are left to it too, behind the higher bar for a life.
