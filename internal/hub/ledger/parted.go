@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/durable"
+	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -54,6 +55,8 @@ type parting struct {
 	lost, kept *Ledger
 	// running is the ledger that takes the decisions. It is kept, unless that operation has ended or never began there.
 	running *Ledger
+	// realInDrill has the keys of the real messages, if that operation is a drill which the hubs do not run. Else it is nil.
+	realInDrill map[uint64]bool
 	// sharedSteps and lastChange are how far both had come at the fork. No event that was ranked by then is above lastEvent.
 	sharedSteps int
 	lastChange  uint64
@@ -191,10 +194,14 @@ func (p *parting) decisionOf(f fact) (*lostDecision, error) {
 		d.Token = &tokenCommand{Token: *f.Token}
 	case f.Calls != 0:
 		entry, err := p.lost.CallEntry(f.Calls)
-		if err != nil || entry.Decision == nil || !p.takesCalls() {
+		if err != nil {
 			return nil, err
 		}
-		d.Calls = p.running.callDecisionAgain(entry)
+		taken := p.takenOf(entry.Decision)
+		if taken == nil {
+			return nil, nil
+		}
+		d.Calls = p.running.callDecisionAgain(&call.Entry{At: entry.At, Decision: taken})
 	default:
 		return nil, nil
 	}

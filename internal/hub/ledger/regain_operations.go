@@ -101,6 +101,9 @@ func (l *Ledger) regainOperation(parted *Ledger, o operation.Operation, trust Tr
 	p := &parting{lost: lost, kept: kept, running: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
 	shared, err := p.findFork()
 	if err == nil {
+		err = p.findRealMessages()
+	}
+	if err == nil {
 		err = p.regainMessages(shared)
 	}
 	if err != nil {
@@ -119,20 +122,12 @@ func (l *Ledger) regainOperation(parted *Ledger, o operation.Operation, trust Tr
 	return decisions, err
 }
 
-// takesCalls reports whether the lost operation's calls belong in the running one: it is the same, or it is real and not purged.
-func (p *parting) takesCalls() bool {
-	return p.kept == p.running || !p.lost.Operation().Drill && !p.isPurged()
-}
-
 func (p *parting) isPurged() bool {
 	return slices.Contains(p.running.Operations().Purged(), p.lost.Operation().ID)
 }
 
 // regainMessages commits those that only the lost ledger has, since their cloudlets may be gone.
 func (p *parting) regainMessages(shared uint64) error {
-	if !p.takesCalls() {
-		return nil
-	}
 	lacking, err := p.lost.messagesAfter(shared)
 	if err != nil || len(lacking) == 0 {
 		return err
@@ -147,10 +142,9 @@ func (p *parting) regainMessages(shared uint64) error {
 			known[q.Key] = true
 		}
 	}
-	lacking = slices.DeleteFunc(lacking, func(q *call.Quote) bool { return known[q.Key] })
+	lacking = slices.DeleteFunc(lacking, func(q *call.Quote) bool { return known[q.Key] || !p.takesMessage(q.Key) })
 	for some := range slices.Chunk(lacking, quotesPerEntry) {
-		newest := slices.MaxFunc(some, func(a, b *call.Quote) int { return a.Received.Compare(b.Received) })
-		if _, err := p.running.AddCalls(&call.Entry{At: newest.Received.UTC(), Quotes: some}); err != nil {
+		if _, err := p.running.AddCalls(p.entryOf(some)); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -64,6 +65,7 @@ func (s *sides) begin(isDrill bool, reached ...int) {
 		must(0, s.ledgers[i].Close())
 		s.open(i)
 	}
+	must(0, s.on(reached...).NoteProgress(map[string]operation.Progress{operation.CloudletNode("p0"): {Running: id}})) // Else its pleas in a drill are real.
 	s.rank(reached...)
 }
 
@@ -148,6 +150,49 @@ func TestNothingOfAPartedLedgerIsDroppedUnlistedAcrossOperations(t *testing.T) {
 		}
 		if listed := strings.Count(strings.Join(dropped, " "), "Ana"); listed != starts || s.ledgers[keptSide].Operations().Running().ID != running.ID {
 			rt.Errorf("%d of %d starts are listed, and the operations are %+v", listed, starts, s.ledgers[keptSide].Operations())
+		}
+	})
+}
+
+// A drill has ended on the kept side. What only the lost side has of it comes back if its sender has told either side that it is no drill.
+func TestADrillsRealVictimsComeBackFromAPartedLedger(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(rt *rapid.T) {
+		s := &sides{t: t, dirs: [2]string{t.TempDir(), t.TempDir()}, epoch: lt.Epoch}
+		s.open(lostSide)
+		s.open(keptSide)
+		defer func() { s.ledgers[lostSide].Close(); s.ledgers[keptSide].Close() }()
+		s.rank(lostSide, keptSide)
+		s.begin(true, lostSide, keptSide)
+		s.epoch++
+		at, isReal, owed := lt.During(s.epoch), map[string]bool{}, map[string]string{}
+		var sent []call.Call
+		for _, reached := range [][]int{{lostSide, keptSide}, {lostSide}, {keptSide}} {
+			for range rapid.IntRange(0, 3).Draw(rt, "pleas") {
+				origin := report.OriginID{Producer: "p0", Boot: 1, Counter: uint64(len(sent) + 1)}
+				plea := call.Call{Key: call.KeyOf(origin), Origin: origin, Seq: origin.Counter, Text: fmt.Sprint("plea ", origin.Counter), Received: at}
+				if plea.Reporter = rapid.SampledFrom([]string{"ana", "ben", "cy"}).Draw(rt, "sender"); rapid.IntRange(0, 2).Draw(rt, "says so") == 0 {
+					plea.Plight.Signs, plea.DeniesDrill, isReal[plea.Reporter] = plight.NoDrill, true, true
+				}
+				must(s.on(reached...).AddCalls(&call.Entry{At: at, Deliveries: []call.Delivery{{Producer: "p0", Batch: call.Batch{Calls: []call.Call{plea}}}}}))
+				if sent = append(sent, plea); slices.Equal(reached, []int{lostSide}) {
+					owed[plea.Text] = plea.Reporter
+				}
+			}
+			for i := 0; i < len(sent) && slices.Equal(reached, []int{lostSide}); i++ {
+				d := &call.Decision{By: "ops", Note: "on " + sent[i].Text, Effect: call.Effect{Key: uint64(i + 1)}}
+				d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: sent[i].Key})
+				must(s.on(lostSide).AddCalls(&call.Entry{At: at, Decision: d}))
+				owed[d.Note] = sent[i].Reporter
+			}
+		}
+		s.begin(false, keptSide)
+		must(s.on(keptSide).Regain(s.ledgers[lostSide]))
+		held, _ := traces(s.ledgers[keptSide])
+		for what, sender := range owed {
+			if slices.Contains(held, what) != isReal[sender] {
+				rt.Errorf("%q of %s: the real senders are %v, and the storm holds %q", what, sender, isReal, held)
+			}
 		}
 	})
 }

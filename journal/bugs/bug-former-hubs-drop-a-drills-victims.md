@@ -1,0 +1,13 @@
+# Shut-out hubs dropped a drill's real victims
+
+**Found by.** A model tester of the hubs, on real processes.
+
+**How it showed.** In a drill, two hubs gave a real victim a boat, and got another's call from a cloudlet that was then lost. The third hub was recovered alone, and started the storm. The two returned, and logged that they could be turned off. The storm had one call without its boat, and lacked the other.
+
+**Cause.** What a parted ledger holds of an ended drill was left out as a whole. That rule is older than the one by which a victim can say that it is no drill.
+
+**Fix.** The choice is made for each message, as at a switch. A message comes back if either ledger knows it or its sender to be real. A decision comes back as far as it is about such messages.
+
+**Test.** `ledger.TestADrillsRealVictimsComeBackFromAPartedLedger`, which failed before. The neighbouring property test now notes that its cloudlet has followed each operation. Without that, its actors' pleas are rightly real.
+
+**Cost.** Both ledgers' journals of that drill are read once more.
