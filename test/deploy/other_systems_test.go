@@ -57,11 +57,15 @@ func (d *deployment) addReceiver(refuses map[string]int, flags ...string) *recei
 	return rec
 }
 
+// byChance matches the values of a push that may have any digits.
+var byChance = regexp.MustCompile(`"cluster":"[0-9a-f]+"|"epoch":\d+|"\d{4}-\d\d-\d\dT[\d:.]+Z"`)
+
+// count leaves out what is byChance.
 func (rec *receiver) count(pattern string) (n int) {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
 	for _, body := range rec.bodies {
-		if regexp.MustCompile(pattern).MatchString(body) {
+		if regexp.MustCompile(pattern).MatchString(byChance.ReplaceAllString(body, "")) {
 			n++
 		}
 	}
@@ -103,7 +107,7 @@ func (d *deployment) pushThroughAFailover() {
 	d.addDarkDistrict()
 	d.plead("first", "12 Elm Street")
 	d.eventually("pushes past a refused one", func() bool { return prompt.count("scene.grave") == 1 && prompt.count(`district.dark.*"Bay"`) == 1 })
-	if prompt.count(`555\W*0142|504\W+555|12 Elm`) > 0 {
+	if prompt.count("504|555|0142|12 Elm") > 0 {
 		d.Error("a feed was sent personal details")
 	}
 	d.eventually("a queue of a scene, a district and two events", func() bool {

@@ -2,13 +2,17 @@ package hubs
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/model/ranking"
+	"crest/internal/ops/cluster"
 )
 
 // onTCP puts both cloudlets behind relays, which carry no UDP. It returns them by cloudlet and hub.
@@ -27,11 +31,41 @@ func (r *rig) onTCP() (relays [2][3]*relay) {
 	return relays
 }
 
+// watchForStalls returns a function that tells whether a hub's process, or this one, has since stood still for long enough to bring
+// an election, which any hub may win. /healthz takes no lock, so a hub that is only stuck gives no excuse.
+func (r *rig) watchForStalls() (hasStalled func() bool) {
+	const longEnough = 700 * time.Millisecond // With the gap between heartbeats, it is a leader's timeout.
+	var stalled atomic.Bool
+	for _, hub := range r.layout.Hubs {
+		go func() {
+			for last := time.Now(); sleep.For(r.Context(), 20*time.Millisecond); last = time.Now() {
+				if reply, err := http.Get(hub.URL + "/healthz"); err == nil {
+					reply.Body.Close()
+				}
+				if time.Since(last) >= longEnough {
+					stalled.Store(true)
+				}
+			}
+		}()
+	}
+	return stalled.Load
+}
+
+// wasHandedTheLead reports whether any leader has chosen a hub for its successor.
+func (r *rig) wasHandedTheLead(hub int) bool {
+	return slices.ContainsFunc(r.nodes.Hubs, func(from *cluster.Process) bool {
+		log, err := os.ReadFile(from.Log)
+		r.must(err)
+		return strings.Contains(string(log), `"handing over the lead","to":"`+r.layout.Hubs[hub].ID+`"`)
+	})
+}
+
 // A follower may serve the first cloudlet, or the lead may go to the hub that both reach.
 func TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader(t *testing.T) {
 	t.Parallel()
 	r := start(t, buildSettable(t), 3)
 	relays := r.onTCP()
+	hasStalled := r.watchForStalls()
 	leader, followers := r.roles()
 	relays[0][leader].cut.Store(true)
 	relays[1][followers[0]].cut.Store(true)
@@ -39,8 +73,8 @@ func TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader(t *testing.T) {
 	r.until("the cut has struck the first cloudlet's link", func(context.Context) bool { return relays[0][leader].hasLost.Load() })
 	time.Sleep(30 * time.Second) // the link must time out first
 	r.report(followers[1], "Pelican Bridge is down")
-	if now, _ := r.roles(); now == followers[0] {
-		t.Errorf("the lead has gone to hub %d, which hears no more cloudlets", now)
+	if now, _ := r.roles(); now == followers[0] && !hasStalled() || r.wasHandedTheLead(followers[0]) {
+		t.Errorf("the lead has gone to hub %d, which hears no more cloudlets", followers[0])
 	}
 
 	// With one hub each, no leader is in reach of both.
@@ -56,13 +90,18 @@ func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
 	t.Parallel()
 	r := start(t, buildSettable(t), 3)
 	relays := r.onTCP()
+	hasStalled := r.watchForStalls()
 	leader, followers := r.roles()
 	relays[0][leader].cut.Store(true)
 	relays[0][followers[0]].cut.Store(true)
 	for began, now := time.Now(), leader; now != followers[1]; now, _ = r.roles() {
-		if time.Sleep(time.Second); now != leader || time.Since(began) > 3*time.Minute {
+		time.Sleep(time.Second)
+		if now != leader && !hasStalled() || r.wasHandedTheLead(followers[0]) || time.Since(began) > 3*time.Minute {
 			t.Fatalf("hub %d leads, and only %d is in reach of both", now, followers[1])
 		}
+	}
+	if !r.wasHandedTheLead(followers[1]) && !hasStalled() {
+		t.Error("no log tells of the handover")
 	}
 	last := r.await(followers[1], func(*ranking.Ranking) bool { return true }).Epoch
 	r.await(followers[1], func(got *ranking.Ranking) bool { return got.Complete && got.Epoch > last })

@@ -1,6 +1,7 @@
 package sms
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -103,13 +104,15 @@ func start(t *testing.T, connect func(cloudletURL string) gateway) *rig {
 	return r
 }
 
-// ask tries each hub in turn until one gives a reply that is as wanted.
+// ask tries each hub in turn until one gives a reply that is as wanted. All tries have one key, since one that got no answer may have been committed.
 func (r *rig) ask(method, path, body string, reply any, wanted func() bool) {
 	r.Helper()
 	var last []byte
+	key := rand.Text()
 	for i, deadline := 0, time.Now().Add(patience); time.Now().Before(deadline); i++ {
 		request := must(http.NewRequestWithContext(r.Context(), method, r.Hubs[i%len(r.Hubs)].URL+path, strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+r.token)
+		request.Header.Set("Idempotency-Key", key)
 		if response, err := http.DefaultClient.Do(request); err == nil {
 			last, _ = io.ReadAll(response.Body)
 			if response.Body.Close(); response.StatusCode == http.StatusOK && json.Unmarshal(last, reply) == nil && wanted() {

@@ -3,6 +3,7 @@ package board_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,22 +93,43 @@ func (r *rig) addTLS(c *cluster.Cluster, dir string) {
 // call asks each hub in turn, as the admin, until one succeeds.
 func (r *rig) call(method, path, body string, reply any) {
 	r.Helper()
-	var last string
+	r.callUnless("", method, path, body, reply)
+}
+
+// callUnless returns false at a refusal that has some words. All tries have one key, since one that got no answer may have been committed.
+func (r *rig) callUnless(refusal, method, path, body string, reply any) bool {
+	r.Helper()
+	last, key := "", rand.Text()
 	for i, deadline := 0, time.Now().Add(patience); time.Now().Before(deadline); i++ {
 		request := must(http.NewRequestWithContext(r.Context(), method, r.Hubs[i%len(r.Hubs)].URL+path, strings.NewReader(body)))
-		request.Header.Set("Authorization", "Bearer "+r.admin)
+		request.Header = http.Header{"Authorization": {"Bearer " + r.admin}, "Idempotency-Key": {key}}
 		response, err := r.http.Do(request)
 		if last = fmt.Sprint(err); err == nil {
 			data, err := io.ReadAll(response.Body)
 			response.Body.Close()
 			if last = string(data); err == nil && response.StatusCode < http.StatusMultipleChoices {
 				r.check(json.Unmarshal(data, reply))
-				return
+				return true
 			}
+		}
+		if refusal != "" && strings.Contains(last, refusal) {
+			return false
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	r.Fatalf("%s %s: %s", method, path, last)
+	return false
+}
+
+// newToken revokes a token that was made though its answer was lost, since a hub shows each only once.
+func (r *rig) newToken(name, role string, districts ...string) string {
+	r.Helper()
+	var made struct{ Token string }
+	holder := must(json.Marshal(map[string]any{"name": name, "role": role, "districts": districts}))
+	for !r.callUnless("has a token already", http.MethodPost, "/v1/tokens", string(holder), &made) {
+		r.call(http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), "", new(any))
+	}
+	return made.Token
 }
 
 // await returns the first latest ranking that is as wanted.
@@ -127,16 +150,15 @@ func (r *rig) await(what string, wanted func(*ranking.Ranking) bool) *ranking.Ra
 
 // open signs a new holder in at a hub.
 func (r *rig) open(hub int, name, role string, districts ...string) *tab {
-	var made struct{ Token string }
-	r.call(http.MethodPost, "/v1/tokens", string(must(json.Marshal(map[string]any{"name": name, "role": role, "districts": districts}))), &made)
+	token := r.newToken(name, role, districts...)
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) { // until that hub has the token too
 		request := must(http.NewRequestWithContext(r.Context(), http.MethodGet, r.Hubs[hub].URL+"/v1/status", nil))
-		request.Header.Set("Authorization", "Bearer "+made.Token)
+		request.Header.Set("Authorization", "Bearer "+token)
 		if response, err := r.http.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			break
 		}
 	}
-	return openAt(r.T, r.Hubs[hub].URL, made.Token)
+	return openAt(r.T, r.Hubs[hub].URL, token)
 }
 
 // rulings gives each ruling's author and action.

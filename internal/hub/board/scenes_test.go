@@ -48,8 +48,7 @@ func (b *tab) report(scene, label string) {
 func aShiftWithACrew(r *rig) {
 	leader := r.leader()
 	ana, ben := r.open(leader, "ana", "commander"), r.open((leader+1)%3, "ben", "commander")
-	var crew struct{ Token string }
-	r.call(http.MethodPost, "/v1/tokens", `{"name": "Boat 3", "role": "crew"}`, &crew)
+	crew := r.newToken("Boat 3", "crew")
 	for i, plea := range []string{"We are trapped at 12 Elm Street", "trapped in the attic, 12 elm st", "We are trapped at 40 Oak Avenue"} {
 		r.says(fmt.Sprint("phone-", i), plea, true)
 	}
@@ -57,7 +56,7 @@ func aShiftWithACrew(r *rig) {
 	ana.sees(".scene", "2 calls")
 	ana.click(".scene button", "Assign")
 	ana.assign("Boat 3")
-	phone := openAt(r.T, r.Hubs[leader].URL, crew.Token)
+	phone := openAt(r.T, r.Hubs[leader].URL, crew)
 	phone.sees("main", "in the attic")
 
 	r.links[north].Set(netem.Shape{Cut: true})
@@ -74,7 +73,7 @@ func aShiftWithACrew(r *rig) {
 	ana.click(`.scene[data-key="S-north-3"] button`, "Assign")
 	ana.assign("Boat 3")
 	last := (leader + 1) % 3
-	phone = openAt(r.T, r.Hubs[last].URL, crew.Token)
+	phone = openAt(r.T, r.Hubs[last].URL, crew)
 	phone.sees("main", "40 Oak Avenue")
 	r.Hubs[(leader+2)%3].Kill()
 	phone.click("#to-local a", "by itself")
