@@ -40,23 +40,31 @@ func TestInABrowserWithoutScriptsOrCookiesBackShowsNoFinishedReport(t *testing.T
 	}
 }
 
+// wantTextAfterAFailedSend types, runs a script that sends while the cloudlet is down, and goes back.
+func wantTextAfterAFailedSend(t *testing.T, b browser, send string) {
+	c, ctx := start(t), b.open(t, "en")
+	act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)), enter("text", "the kitchen is on fire"))
+	c.Close()
+	follow(ctx, t, send, `location.protocol === 'chrome-error:'`)
+	goBack(ctx, t)
+	settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
+}
+
+// sendOnceNoted stands for the second in which a person finds the button, and the browser notes the form. A page without scripts cannot hasten that.
+const sendOnceNoted = `history.replaceState(null, ''), send.click()`
+
 func TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown(t *testing.T) {
-	inBothBrowsers(t, "en", func(ctx context.Context, t *testing.T, c cloudlet) {
-		act(ctx, t, enter("text", "the kitchen is on fire"))
-		c.Close()
-		follow(ctx, t, `send.click()`, `location.protocol === 'chrome-error:'`)
-		goBack(ctx, t)
-		settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
-	})
+	t.Run("usual", func(t *testing.T) { wantTextAfterAFailedSend(t, browser{true, true, true}, `send.click()`) })
+	t.Run("without scripts or cookies", func(t *testing.T) { wantTextAfterAFailedSend(t, browser{}, sendOnceNoted) })
 }
 
 func TestInABrowserWithoutScriptsUnsentTextOutlastsBackThoughNoPageIsInMemory(t *testing.T) {
-	c, ctx := start(t), browser{memory: true}.open(t, "en")
-	act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)), enter("text", "the kitchen is on fire"))
-	c.Close()
-	follow(ctx, t, `send.click()`, `location.protocol === 'chrome-error:'`)
-	goBack(ctx, t)
-	settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
+	wantTextAfterAFailedSend(t, browser{memory: true}, sendOnceNoted)
+}
+
+func TestInABrowserTheLastWordsOutlastBackOnABusyPhone(t *testing.T) {
+	wantTextAfterAFailedSend(t, browser{scripts: true, cookies: true},
+		`send.click(), setTimeout(() => { for (const until = Date.now() + 2000; Date.now() < until;); })`)
 }
 
 // soon reports whether an expression comes true. A browser fills a form in again after it has loaded.

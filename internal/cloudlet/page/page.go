@@ -204,7 +204,11 @@ const keepDraft = `var f=document.forms[0],aside=window.name[0]=='?',kept=window
 	`setTimeout(f.oninput=f.onchange=f.onsubmit=function(by){var d={entry:by&&by.type=='submit'?'':entry};` +
 	`all.forEach(function(e){d[e.name]=e[of(e)]});window.name=seat+JSON.stringify(d)})}`
 
-const onShow = leaveIfFinished + keepDraft
+// noteForm has the browser note a form as it is sent. By itself it does so once a second, and on leaving unless the phone is busy then,
+// so Back from an error page could lack the last words. It would turn a page that was posted into one that Back must fetch.
+const noteForm = `if(location.pathname=='/')document.onsubmit=function(){history.replaceState(null,'')};`
+
+const onShow = leaveIfFinished + noteForm + keepDraft
 
 // Cover is the address of the style sheet for the page of these fields.
 func (f Fields) Cover() string {
