@@ -6,11 +6,16 @@ import (
 	"unicode/utf8"
 )
 
+// OneLine gives all of a report's text as one line.
+func OneLine(text string) string {
+	isGap := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
+	return strings.Join(strings.FieldsFunc(strings.ToValidUTF8(text, "\uFFFD"), isGap), " ")
+}
+
 // Excerpt gives a report's text as one line of at most MaxTextBytes.
 func Excerpt(text string) string {
 	const ellipsis = "…"
-	isGap := func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
-	text = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(text, "\uFFFD"), isGap), " ")
+	text = OneLine(text)
 	if len(text) <= MaxTextBytes {
 		return text
 	}

@@ -360,7 +360,7 @@ func TestADrillIsExportedAndThenPurgedFromEveryFile(t *testing.T) {
 			plea.Contact = phone
 			played := r.call(plea)
 			r.wantCalls(map[string]call.State{played: call.Open})
-			r.request(http.MethodPost, "/v1/calls/"+played, `{"note": "boat sent", "owner": "Boat 7", "by": "Sector 4"}`)
+			r.decideOnce(played, `{"note": "boat sent", "owner": "Boat 7", "by": "Sector 4"}`)
 			r.refuses("has ended can be purged", "operation", "purge", "Spring drill")
 			r.crest("operation", "start", "storm")
 			real := r.call(household(1, attic))

@@ -57,12 +57,13 @@ func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.D
 func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		callVerdict
-		Seen    int     `json:"seen"`
-		SeenOf  *uint64 `json:"seen_of"`
-		Sender  bool    `json:"sender"`
-		SeenAll uint64  `json:"seen_all"`
-		Undo    uint64  `json:"undo"`
-		Answer  *string `json:"answer"`
+		Seen    int      `json:"seen"`
+		SeenOf  *uint64  `json:"seen_of"`
+		Sender  bool     `json:"sender"`
+		SeenAll uint64   `json:"seen_all"`
+		Undo    uint64   `json:"undo"`
+		Answer  *string  `json:"answer"`
+		Despite []string `json:"despite"`
 	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
@@ -80,9 +81,9 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	}
 	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, s.indexSeenAll(asked.SeenAll)
 	d.SeenOf = asked.SeenOf
-	outcome, err := s.Calls.Rule(r.Context(), d, at)
+	outcome, err := s.Calls.RuleOnCall(r.Context(), d, asked.Despite, at)
 	if err != nil {
-		return err
+		return nameOtherTeams(w, err)
 	}
 	outcome.Undo += s.undoOffset()
 	row, err := s.oneCall(r)

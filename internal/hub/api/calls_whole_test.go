@@ -57,3 +57,14 @@ func TestACallIsListedAsSoonAsItIsCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchFindsACommandersNote(t *testing.T) {
+	h := elmStreet(t)
+	h.do(http.MethodPost, "/v1/calls/C-p0-3", `{"owner": "Boat 7", "note": "Boat 4 turned back. Wheelchair upstairs"}`)
+	h.do(http.MethodPost, "/v1/calls/C-p0-3", `{"state": "closed"}`)
+	for _, sought := range []string{"wheelchair", "upstairs+elm", "boat+4"} {
+		if found := decode[struct{ Calls []struct{ ID string } }](t, h.get("/v1/calls?state=all&q="+sought)).Calls; len(found) != 1 || found[0].ID != "C-p0-3" {
+			t.Errorf("%s finds %v", sought, found)
+		}
+	}
+}

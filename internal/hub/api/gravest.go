@@ -31,7 +31,7 @@ type gravest struct {
 	Partial   bool     `json:"partial"`
 	// News counts the scenes that have a team, and something that no commander has seen.
 	News int `json:"news"`
-	// WithNews are the first of those.
+	// WithNews are the first of those, and then the last that were reopened: nobody is on the way to those, however harmless their words.
 	WithNews []graveScene `json:"with_news"`
 	unowned  int
 }
@@ -140,10 +140,13 @@ func (s *server) renewGravest(w *gravestWatch, byDistrict func() map[string]call
 	first := func(show calls.Show, limit int) (*scenePage, error) {
 		return s.scenePage(sceneQuery{reader: w.reader, SceneQuery: calls.SceneQuery{Districts: w.reader.Districts, Show: show, Limit: limit}})
 	}
-	withNews := &scenePage{}
+	withNews, reopened := &scenePage{}, &scenePage{}
 	page, err := first(calls.Unowned, gravestScenes)
 	if err == nil && page.Counts.News > 0 {
 		withNews, err = first(calls.WithNews, gravestScenes)
+	}
+	if err == nil && page.Counts.News > gravestScenes {
+		reopened, err = first(calls.Reopened, gravestScenes)
 	}
 	if err != nil {
 		last := *cmp.Or(w.known.Load(), &gravest{Scenes: []graveScene{}, WithNews: []graveScene{}, Districts: []string{}})
@@ -152,6 +155,11 @@ func (s *server) renewGravest(w *gravestWatch, byDistrict func() map[string]call
 		return
 	}
 	found := &gravest{Scenes: graveScenesOf(page), WithNews: graveScenesOf(withNews), Districts: []string{}, Partial: page.Partial, News: page.Counts.News, unowned: page.Counts.Unowned}
+	for _, one := range graveScenesOf(reopened) {
+		if !slices.ContainsFunc(found.WithNews, func(listed graveScene) bool { return listed.ID == one.ID }) {
+			found.WithNews = append(found.WithNews, one)
+		}
+	}
 	byNeed := slices.SortedFunc(maps.Keys(page.Districts), func(a, b string) int {
 		return cmp.Or(page.Districts[b].Unowned-page.Districts[a].Unowned, strings.Compare(a, b))
 	})

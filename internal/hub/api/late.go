@@ -12,6 +12,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/photo"
 	"crest/internal/step/catalog"
 )
 
@@ -125,6 +126,9 @@ func (s *server) illustrate(late lateListings) (lateEvent, error) {
 		if len(e.Samples) == 0 {
 			e.Samples = append(e.Samples, s.Gallery.SamplesIn(in, uint64(id))...)
 		}
+	}
+	for i := range e.Samples { // The event's own page has them whole.
+		e.Samples[i].Text = photo.Excerpt(e.Samples[i].Text)
 	}
 	e.ID, e.Photos = late.id, photoLinks(shown)
 	return e, nil

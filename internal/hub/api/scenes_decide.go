@@ -45,11 +45,17 @@ func (s *server) decideOnSeveral(w http.ResponseWriter, r *http.Request, rules c
 		return err
 	}
 	coverage, err := s.Calls.RuleOnScene(r.Context(), d.Reporting(asked.Report), asked.Calls, rules, at)
-	if second, refused := errors.AsType[*calls.SecondTeamError](err); refused {
-		return writeJSON(w, http.StatusConflict, map[string]any{"error": err.Error(), "teams": second.Teams})
-	} else if err != nil {
-		return err
+	if err != nil {
+		return nameOtherTeams(w, err)
 	}
 	coverage.Undo += s.undoOffset()
 	return writeJSON(w, http.StatusOK, coverage)
+}
+
+// nameOtherTeams answers a decision that was refused for them. It returns any other error as it is.
+func nameOtherTeams(w http.ResponseWriter, err error) error {
+	if second, refused := errors.AsType[*calls.SecondTeamError](err); refused {
+		return writeJSON(w, http.StatusConflict, map[string]any{"error": err.Error(), "teams": second.Teams})
+	}
+	return err
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/json"
+
 	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 )
@@ -13,6 +15,7 @@ func (s *server) countCallsIn(own access.Districts) (counts callCounts, waiting 
 	}
 	newest, of := s.newestRules(), s.callsByDistrict()
 	counts.Version, counts.Partial, waiting = all.Version, all.Partial || of == nil, []waitingCalls{}
+	counts.LacksClosed = of == nil || of[""].LacksClosed
 	for district, n := range of {
 		if district == "" || own.Cover(district) {
 			counts.Open, counts.Acknowledged, counts.Closed = counts.Open+n.Open, counts.Acknowledged+n.Acknowledged, counts.Closed+n.Closed
@@ -26,6 +29,19 @@ func (s *server) countCallsIn(own access.Districts) (counts callCounts, waiting 
 		}
 	}
 	return counts, waiting
+}
+
+// MarshalJSON leaves out a count of closed calls that would be too low.
+func (c callCounts) MarshalJSON() ([]byte, error) {
+	type plain callCounts
+	shown := struct {
+		plain
+		Closed *int `json:"closed,omitempty"`
+	}{plain: plain(c)}
+	if !c.LacksClosed {
+		shown.Closed = &c.Closed
+	}
+	return json.Marshal(shown)
 }
 
 // callsByDistrict is nil until they have been counted.

@@ -100,9 +100,29 @@ func checkBriefing(t *testing.T, token, goneTitle string) {
 	b.countsWhatItCuts("Announcements", 25)
 	b.printsOnTwoPages("briefing")
 
-	// The next one goes on from the one that was printed.
+	// The next one goes on from the one that was printed, also in a tab that stays on the page.
+	b.click(".if-printed button", "Yes")
 	h.Publish(h.Next(3, 0))
 	b.sees("#coverage", "Complete")
-	b.click("nav a", "Briefing")
 	b.sees(".briefing", "since the last briefing printed here, of 10:15", "No longer ranked (0)")
+}
+
+func TestAPrintThatWasCancelledKeepsItsChangesForTheNextBriefing(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	b := open(t, h, apitest.CommanderToken)
+	b.visit("#/briefing")
+	for i, answer := range []string{"No", ""} {
+		b.sees(".briefing", "Changes are since 10:05")
+		b.until("dispatchEvent(new Event('beforeprint')) && dispatchEvent(new Event('afterprint'))")
+		if answer != "" {
+			b.click(".if-printed button", answer)
+		}
+		h.Publish(h.Next(2+int64(i), 0))
+		b.click("nav a", "Live")
+		b.click("nav a", "Briefing")
+		b.sees(".briefing h2", fmt.Sprint("10:", 15+5*i))
+	}
+	b.sees(".briefing", "Changes are since 10:05")
+	b.screenshot("if-printed.png")
 }

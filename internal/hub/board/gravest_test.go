@@ -265,3 +265,31 @@ func TestGraveNewsIsAsLoudWithATeamAsWithout(t *testing.T) {
 	rings("My leg is broken")
 	b.screenshot("news-five.png")
 }
+
+func TestAReopenedCallIsOnLiveThoughFiveScenesHaveGraverNews(t *testing.T) {
+	t.Parallel()
+	r := region{apitest.NewRegion(t, 4)}
+	r.Advance(1)
+	inFirstDistrict := func(number int) call.Call {
+		c := house(number, r.Now(), plight.Plight{Signs: plight.Trapped})
+		c.At = geo.FromDegrees(29.55+float64(number)/100, -92.55)
+		return c
+	}
+	for n := 1; n <= 6; n++ {
+		r.Call("p1", inFirstDistrict(n))
+		r.post(t, fmt.Sprint("/v1/calls/C-p1-", n), `{"state": "acknowledged", "owner": "Boat 3"}`)
+		word := apitest.Hurry(uint64(20+n), inFirstDistrict(n), "She is not breathing")
+		if word.Received, word.Plight.Signs = r.Now(), plight.Dying; n == 6 {
+			r.post(t, "/v1/calls/C-p1-6", `{"state": "closed"}`)
+			word.Text, word.Plight = "The boat left without us", plight.Plight{}
+		}
+		r.Call("p1", word)
+	}
+	b := open(t, r.Hub, apitest.CommanderToken)
+	for _, page := range []string{"#/", "#/district/d1"} {
+		b.visit(page)
+		b.until("$('#gravest-title a').href.includes('district') === %t", page != "#/")
+		b.sees("#gravest-news li:last-child", "6 Elm Street", "The boat left without us")
+		b.until("document.querySelectorAll('#gravest-news li').length === 6")
+	}
+}

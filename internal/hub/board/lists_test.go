@@ -9,7 +9,6 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/call"
@@ -62,7 +61,7 @@ func TestTheKindFilterOffersAKindThatIsOnNoPage(t *testing.T) {
 	b.until("$('#sift-kind [value=medical]')")
 }
 
-func TestAPossiblePleaSaysWhyItCountsAsACallAfterAnUndo(t *testing.T) {
+func TestAPossiblePleaIsNoCallOnceItsAcknowledgeIsUndone(t *testing.T) {
 	t.Parallel()
 	h, plea := storm(t, 1), apitest.Attic(1)
 	plea.Says, plea.Kind, plea.Text, plea.PleaChance = call.FollowUp, call.DoubtfulKind, "it is up to the second step", 8
@@ -71,14 +70,11 @@ func TestAPossiblePleaSaysWhyItCountsAsACallAfterAnUndo(t *testing.T) {
 	b.visit("#/calls/kind=doubtful")
 	b.click(".call button", "Acknowledge")
 	b.click("#toast button", "Undo")
-	b.sees(".call.open", plea.Text, "Counted among the calls")
-	b.click("#calls-count", "1 open call")
-	b.sees("#view", "Life-safety calls", plea.Text)
-	var wrong error
-	if counts, _ := h.Calls.Counts(); counts.Doubtful != 1 {
-		wrong = fmt.Errorf("there are %d open calls and %d possible pleas", counts.Open, counts.Doubtful)
+	b.sees(".call.open", plea.Text, "Undone")
+	if counts, _ := h.Calls.Counts(); counts.Doubtful != 1 || counts.Open != 0 {
+		t.Errorf("there are %d open calls and %d possible pleas", counts.Open, counts.Doubtful)
 	}
-	knownbug.Always(t, "undone-plea-stays-a-call", wrong)
+	b.sees("#calls-count", "1 possible plea")
 }
 
 func TestTheBriefingHasEachTeamAfterAMergeOrASplit(t *testing.T) {

@@ -2,7 +2,6 @@ package board_test
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -184,4 +183,19 @@ func TestANoteAndAnUndoShowAsSuchAndAPhoneSavesCSV(t *testing.T) {
 		b.visit("#/scenes")
 	}
 	b.screenshot("phone-scenes.png")
+}
+
+func TestANoteOnAWholeSceneIsShownOnce(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	h.Call("p0", apitest.AtElm(1, 12), apitest.AtElm(2, 12), apitest.AtElm(3, 12))
+	r := region{&apitest.Region{Hub: h}}
+	r.post(t, "/v1/scenes/S-p0-1", `{"note": "Dog at the gate", "calls": [{"id": "C-p0-1", "seen": 1}, {"id": "C-p0-2", "seen": 1}, {"id": "C-p0-3", "seen": 1}]}`)
+	r.post(t, "/v1/calls/C-p0-2", `{"note": "Needs a stretcher"}`)
+	b := open(t, h, apitest.CommanderToken)
+	b.visit("#/scenes/S-p0-1")
+	b.sees(".scene", "Dog at the gate")
+	b.sees(".households .call", "Needs a stretcher", "1 note on the whole scene, above")
+	b.until("['Dog at the gate', 'Needs a stretcher'].every((note) => $('#view').innerText.split(note).length === 2)")
+	b.screenshot("scene-note.png")
 }

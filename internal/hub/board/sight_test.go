@@ -12,6 +12,7 @@ import (
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/health"
+	"crest/internal/model/plight"
 	"crest/internal/model/ranking"
 )
 
@@ -138,4 +139,17 @@ func TestASplitIsPickedOnTheMap(t *testing.T) {
 func (b *tab) middleOf(selector string) (x, y float64) {
 	box := run(b, chromedp.Evaluate[struct{ X, Y, Width, Height float64 }](fmt.Sprintf("document.querySelector(%q).getBoundingClientRect().toJSON()", selector)))
 	return box.X + box.Width/2, box.Y + box.Height/2
+}
+
+func TestRankOneIsOnAPhonesFirstScreenBelowFiveScenes(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 1)
+	for n := range 5 {
+		h.Call("p20", house(1+n, h.Now(), plight.Plight{Signs: plight.Trapped}))
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.do(chromedp.EmulateViewport(360, 640))
+	b.sees("#gravest", "5 scenes that nobody has")
+	b.screenshot("phone-five.png")
+	b.until("innerHeight === 640 && [$('#gravest li:last-child'), $('.event h3')].every((n) => n.getBoundingClientRect().bottom + scrollY <= innerHeight)")
 }

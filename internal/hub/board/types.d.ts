@@ -76,7 +76,7 @@ interface EventDetails extends Partial<Description>, Partial<Placement> {
   lineage: Change[];
 }
 
-interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; unread?: number; doubtful?: number; unfetched?: number; partial?: boolean }
+interface CallCounts { open: number; flood: number; acknowledged: number; closed?: number; waiting: number; version: number; unread?: number; doubtful?: number; unfetched?: number; partial?: boolean }
 interface CallDecision { state: Call["state"]; by: string; site?: string; note?: string; at: string; owner?: string; answer?: string }
 interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }

@@ -15,6 +15,9 @@ import (
 // mostRolled is how many rows a district's roll may have. With more, a scan of the whole region's soon fills a page. It is a variable for the tests.
 var mostRolled = 5000
 
+// fewClosed is how many closed rows a census's first readers wait for. They take about 50 ms. It is a variable for the tests.
+var fewClosed = 25_000
+
 // census counts the rows of each district. It reads them all once, and then follows their changes.
 type census struct {
 	*homes
@@ -28,6 +31,8 @@ type census struct {
 	of      map[string]*tract
 	entries uint64
 	pending []shifts
+	// isWhole is false until the closed rows have been read too.
+	isWhole bool
 }
 
 // tract is what a census has of one district.
@@ -55,7 +60,7 @@ type shifts struct {
 }
 
 // CountsByDistrict has under "" the rows that may be anywhere. It is nil if a first count takes longer than patience. It leaves out Calls,
-// and Closed is too low at first.
+// and while it reads many closed rows, the counts under "" say that all lack some.
 func (r *Register) CountsByDistrict(now *rules.Rules, site func(producer string) *geo.Point, patience time.Duration) map[string]Counts {
 	shown := r.shown()
 	c := shown.census.Load()
@@ -99,17 +104,13 @@ func (r *Register) isAwaitedForSwap() bool {
 	return !free
 }
 
-// readAll reads the closed rows last, and nobody waits for those, since a month has millions.
+// readAll reads the closed rows last. Nobody waits for those unless they are few, since a month has millions.
 func (c *census) readAll(x index, mustStop func() bool) error {
 	of, at, listed := map[string]*tract{}, head{}, &listing{}
 	x.getJSON(key(headTable), &at)
 	for line := range uint64(len(lineStates)) {
-		if line == closedLine {
-			c.mu.Lock()
-			c.of, c.entries = of, at.Entries
-			c.mu.Unlock()
-			c.follow(shifts{})
-			c.wasRead()
+		if line == closedLine && at.Counts.Closed > fewClosed {
+			c.offer(of, at.Entries, false)
 		}
 		for stored := range x.scan(key(linesTable, line), nil, false) {
 			if mustStop() {
@@ -121,7 +122,19 @@ func (c *census) readAll(x index, mustStop func() bool) error {
 			c.mu.Unlock()
 		}
 	}
+	c.offer(of, at.Entries, true)
 	return nil
+}
+
+// offer lets the readers have the rows that were read, as they stood after so many entries.
+func (c *census) offer(of map[string]*tract, entries uint64, isWhole bool) {
+	c.mu.Lock()
+	if c.isWhole = isWhole; c.of == nil {
+		c.of, c.entries = of, entries
+	}
+	c.mu.Unlock()
+	c.follow(shifts{})
+	c.wasRead()
 }
 
 // follow takes an entry's shifts, once the store has that entry.
@@ -183,6 +196,11 @@ func (c *census) counts() map[string]Counts {
 	counts := make(map[string]Counts, len(c.of))
 	for home, t := range c.of {
 		counts[home] = t.Counts
+	}
+	if !c.isWhole {
+		anywhere := counts[""]
+		anywhere.LacksClosed = true
+		counts[""] = anywhere
 	}
 	return counts
 }

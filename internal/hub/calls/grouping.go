@@ -268,12 +268,14 @@ func (g *grouping) orderAt(now time.Time, isLaterPage bool) []ranked {
 }
 
 // byNews returns the scenes of an order that have news, by the rank of that news.
-func byNews(order []ranked) (found []ranked) {
+func byNews(order []ranked, rankOf func(*scene.Scene) (scene.Rank, bool)) (found []ranked) {
 	for i := range order {
-		if order[i].hasNews {
-			s, m := order[i], order[i].WithGravestNews()
-			s.Rank = m.News.Rank(m.Row)
-			found = append(found, s)
+		if !order[i].hasNews {
+			continue
+		}
+		if rank, isListed := rankOf(order[i].Scene); isListed {
+			found = append(found, order[i])
+			found[len(found)-1].Rank = rank
 		}
 	}
 	slices.SortFunc(found, compareRanks)

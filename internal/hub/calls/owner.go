@@ -2,6 +2,7 @@ package calls
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"crest/internal/hub/access"
@@ -128,14 +129,41 @@ func (x index) decisionsOn(r *row) (all []storedDecision) {
 	return all
 }
 
+// notUndone gives some of a row's decisions, the newest first.
+func notUndone(decisions []storedDecision) iter.Seq[storedDecision] {
+	return func(yield func(storedDecision) bool) {
+		var undone []uint64
+		for _, d := range slices.Backward(decisions) {
+			if slices.Contains(undone, d.key) {
+				continue
+			} else if !yield(d) {
+				return
+			}
+			undone = append(undone, d.Undoes)
+		}
+	}
+}
+
 // chargeOf goes by the last decision that named each, whether or not its state still stands, unless it was undone.
 func chargeOf(decisions []storedDecision) (owner, ticket string) {
 	var named, numbered *string
-	var undone []uint64
-	for _, d := range slices.Backward(decisions) {
-		if !slices.Contains(undone, d.key) {
-			named, numbered, undone = cmp.Or(named, d.Owner), cmp.Or(numbered, d.Ticket), append(undone, d.Undoes)
-		}
+	for d := range notUndone(decisions) {
+		named, numbered = cmp.Or(named, d.Owner), cmp.Or(numbered, d.Ticket)
 	}
 	return *cmp.Or(named, &owner), *cmp.Or(numbered, &ticket)
+}
+
+// isAllUndone reports whether a row has decisions, and all were undone on each of its messages. An answer cannot be.
+func isAllUndone(r *row, decisions []storedDecision) bool {
+	for i, d := range decisions {
+		if d.Answer != "" || d.Lapsed || d.Undoes == 0 && r.Decisions[i].Holds > 0 {
+			return false
+		}
+	}
+	for d := range notUndone(decisions) {
+		if d.Undoes == 0 {
+			return false
+		}
+	}
+	return len(decisions) > 0
 }

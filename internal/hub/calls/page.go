@@ -26,7 +26,7 @@ const (
 	openLine = iota
 	acknowledgedLine
 	floodLine
-	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that nobody has decided on. Only a search, or a query for their kind, lists them.
+	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that have no decision in force. Only a search, or a query for their kind, lists them.
 	unreadLine
 	// handledLine has the open rows of earlier days at a cloudlet that has yet to hear what was decided on them. Most are closed by now.
 	handledLine
@@ -45,7 +45,7 @@ func isDoubtfulLine(line uint64) bool { return likeliestLine <= line && line < c
 var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
 func (r *row) line() uint64 {
-	isUntouched := r.Calls == 0 && !r.Vouched && len(r.Decisions) == 0
+	isUntouched := r.Calls == 0 && !r.Vouched && (len(r.Decisions) == 0 || r.Undone)
 	switch state := r.State(); {
 	case state == call.Closed:
 		return closedLine

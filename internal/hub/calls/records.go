@@ -75,6 +75,8 @@ type row struct {
 	PleaChance        uint8
 	// Handled means that all its messages are.
 	Handled bool
+	// Undone means that all its decisions are.
+	Undone bool
 	// Its listing's Words are stored only in its line, unless it has over fewItems and so must add to them. WordsSum stands for them.
 	listing  listing
 	WordsSum uint64
@@ -394,7 +396,7 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Plight.Signs)
 	numbers(c, &r.PleaChance)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
-	flags(c, &r.Ticked, &r.HasPhotos, &r.Handled)
+	flags(c, &r.Ticked, &r.HasPhotos, &r.Handled, &r.Undone)
 	if numbers(c, &r.WordsSum); c.r != nil || r.Items > fewItems {
 		r.listing.code(c)
 	} else {

@@ -56,6 +56,8 @@ type Counts struct {
 	Flood        int `json:"flood"`
 	Acknowledged int `json:"acknowledged"`
 	Closed       int `json:"closed"`
+	// LacksClosed means that the closed rows are still being counted.
+	LacksClosed bool `json:"-"`
 	// Unread counts the other open rows, which are only texts in a language that crest cannot read.
 	Unread int `json:"unread,omitempty"`
 	// Doubtful counts the open rows that are no calls and may be pleas, unless their senders have since said that they are none.

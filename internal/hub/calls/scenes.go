@@ -33,12 +33,25 @@ func (e *SecondTeamError) Error() string {
 type Show string
 
 // WithNews is for those that have a team, and that a commander must look at again. They are listed by the gravity of that news.
+// Reopened is for those of them that a team has left, the newest first.
 const (
 	AllScenes Show = ""
 	Unowned   Show = "unowned"
 	Owned     Show = "owned"
 	WithNews  Show = "news"
+	Reopened  Show = "reopened"
 )
+
+// arrange takes all scenes by their urgency, and keeps those with news if only they are shown.
+func (show Show) arrange(order []ranked) []ranked {
+	switch show {
+	case WithNews:
+		return byNews(order, (*scene.Scene).NewsRank)
+	case Reopened:
+		return byNews(order, (*scene.Scene).ReopeningRank)
+	}
+	return order
+}
 
 // SceneQuery chooses a page of scenes.
 type SceneQuery struct {
@@ -142,9 +155,7 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 		return r.withScenes(x, func(g *grouping) error {
 			page = ScenePage{Now: b.began, Partial: x.storedHead().Counts.Partial || g.isPartial}
 			order, keeps := g.orderAt(b.began, q.After != ""), q.keeper()
-			if q.Show == WithNews {
-				order = byNews(order)
-			}
+			order = q.Show.arrange(order)
 			first, _ := slices.BinarySearchFunc(order, ranked{Rank: b.from}, compareRanks)
 			for i := first; i < len(order) && page.Next == ""; i++ {
 				if s := &order[i]; !keeps(s) {
@@ -307,6 +318,20 @@ func (r *Register) RuleOnScene(ctx context.Context, d call.Decision, rows []call
 				return g.checkTeams(x, rows, append(rules.known(x, rows), *d.Owner))
 			}
 			return g.checkCrew(x, rows, rules.Crew)
+		})
+	})
+}
+
+// RuleOnCall is Rule. Its error is a SecondTeamError if a row's new owner would join a team other than its last one and those in despite.
+func (r *Register) RuleOnCall(ctx context.Context, d call.Decision, despite []string, at time.Time) (Outcome, error) {
+	d.Key = keyOf(&d)
+	return r.ruleOnce(ctx, d, at, func(x index) error {
+		owner, _ := chargeOf(x.decisionsOn(x.rowByID(hashOf(d.ID))))
+		if d.Owner == nil || *d.Owner == "" || scene.SameTeam(*d.Owner, owner) {
+			return nil
+		}
+		return r.withScenes(x, func(g *grouping) error {
+			return g.checkTeams(x, []call.Sight{{ID: d.ID}}, append([]string{owner, *d.Owner}, despite...))
 		})
 	})
 }

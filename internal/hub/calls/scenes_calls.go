@@ -8,8 +8,8 @@ func (r *Register) CallsOfScenes(q SceneQuery) (ids map[string]bool, _ error) {
 			if ids = map[string]bool{}; g.isPartial { // a file has no way to say so
 				return ErrBehind
 			}
-			for i := range g.order {
-				if s := &g.order[i]; keeps(s) && (q.Show != WithNews || s.hasNews) {
+			for _, s := range q.Show.arrange(g.order) {
+				if keeps(&s) {
 					for _, m := range s.Members {
 						ids[m.ID] = true
 					}

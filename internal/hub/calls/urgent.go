@@ -32,7 +32,9 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	} else if e.was != nil {
 		l.Words = e.was.listing.Words
 	}
-	owner, ticket := chargeOf(ed.decisionsOn(e.row))
+	made := ed.decisionsOn(e.row)
+	owner, ticket := chargeOf(made)
+	e.Undone = isAllUndone(e.row, made)
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
 		m := ed.reading(it.Key)
@@ -45,6 +47,9 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 				texts = append(texts, m.Text)
 			}
 		}
+	}
+	for _, d := range made {
+		texts = append(texts, d.Note)
 	}
 	e.texts, l.Kind, l.Event, l.Since, l.Points = texts, heading.Kind, e.Event, milliOf(heading.Received), e.points()
 	if e.State() == call.Closed {

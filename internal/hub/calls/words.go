@@ -94,13 +94,14 @@ func (s Search) finds(words wordSet) bool {
 }
 
 // NamesAnotherTeam reports whether a search is an owner's name with another number, as "Boat 3" is beside "Boat 4",
-// and none of the row's messages can have those words side by side.
+// and none of the row's messages or notes can have those words side by side.
 func (s Search) NamesAnotherTeam(row *Row) bool {
 	hasPhrase := func(text string) bool {
 		return strings.Contains(strings.Join(NewSearch(text), ""), strings.Join(s, ""))
 	}
 	showsAll := len(row.History) >= row.Version-row.Moved
-	return s.differsByNumber(row.Owner) && showsAll && !slices.ContainsFunc(row.History, func(p Past) bool { return p.Message != nil && hasPhrase(p.Text) })
+	return s.differsByNumber(row.Owner) && showsAll && !slices.ContainsFunc(row.History, func(p Past) bool { return p.Message != nil && hasPhrase(p.Text) }) &&
+		!slices.ContainsFunc(row.Decisions, func(d *Decision) bool { return hasPhrase(d.Note) })
 }
 
 func (s Search) differsByNumber(owner string) bool {

@@ -19,7 +19,7 @@ import (
 // It does not wait for an unlisted one, since the API looks again once it is level with the leader.
 const catchUpWait = time.Second
 
-// Sample is an excerpt of a report, who sent it, and when. All but Text may be unknown.
+// Sample is the text and the place of a report, who sent it, and when. All but Text may be unknown.
 type Sample struct {
 	Text     string    `json:"text"`
 	Cloudlet string    `json:"cloudlet,omitempty"`
@@ -159,7 +159,7 @@ func (g *Gallery) samplesIn(r *ranking.Ranking, event uint64) (samples []Sample)
 	}
 	texts := slices.DeleteFunc(m.Texts(event), func(item *ledger.Item) bool { return !g.mayShow(m, event, item) })
 	for _, item := range g.newestTexts(texts) {
-		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received, item.Content.Contact})
+		samples = append(samples, Sample{photo.OneLine(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received, item.Content.Contact})
 	}
 	return samples
 }

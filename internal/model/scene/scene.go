@@ -156,6 +156,22 @@ func (s *Scene) RankAt(now time.Time) Rank {
 	return best
 }
 
+// NewsRank is that of its gravest news. Each scene has one.
+func (s *Scene) NewsRank() (_ Rank, has bool) {
+	m := s.WithGravestNews()
+	return m.News.Rank(m.Row), true
+}
+
+// ReopeningRank puts those first that have most lately had news after a team has left.
+func (s *Scene) ReopeningRank() (first Rank, has bool) {
+	for _, m := range s.Members {
+		if rank := (News{At: m.News.At}).Rank(m.Row); m.News.TeamHasLeft && (!has || rank.Compare(first) < 0) {
+			first, has = rank, true
+		}
+	}
+	return first, has
+}
+
 // WithGravestNews returns the member with the gravest news, or any if none has a message that is unread.
 func (s *Scene) WithGravestNews() *Member {
 	return slices.MinFunc(s.Members, func(a, b *Member) int { return a.News.Rank(a.Row).Compare(b.News.Rank(b.Row)) })

@@ -5,7 +5,7 @@
       x-role: viewer
       parameters:
         - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
-        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones, and seven digits find a phone. A row's first 1,200 different words are searched. Unread and doubtful rows are searched too, but for the `unfetched`.", schema: *string}
+        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, notes, owner or ID have all these words. A word of four letters or more also finds longer ones, and seven digits find a phone. A row's first 1,200 different words are searched. Unread and doubtful rows are searched too, but for the `unfetched`.", schema: *string}
         - &callKind {name: kind, in: query, description: "A kind of the rules, or `unread`, or `doubtful`. The last lists open messages that are no call and may be pleas, the likeliest first. It fetches their texts from the cloudlets.", schema: *string}
         - &callsWait {name: wait, in: query, description: "How many seconds `kind=doubtful` waits for those texts: 6 by default, and at most 60.", schema: *integer}
         - &callEvent {name: event, in: query, description: "An event's ID. That includes calls within 20 km from up to an hour before the event was known. A page may then be short, and still have a `next`.", schema: *string}
@@ -34,7 +34,7 @@
                 calls: &seenCalls {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}, seen_of: &seenOf {type: integer, description: "The row's `version_of`, or 0 if it had none."}}}}
                 state: &callState {type: string, enum: [open, acknowledged, closed]}
                 owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
-                despite: {type: array, items: *string, description: "Other teams at or near these calls' scenes that the commander knows of. With any further one, but for the calls' own owners, an `owner` gets a 409 that names the `teams`."}
+                despite: &despite {type: array, items: *string, description: "Other teams at or near these calls' scenes that the commander knows of. With any further one, but for the calls' own owners, an `owner` gets a 409 that names the `teams`."}
                 ticket: &ticket {type: string, description: "Its number in another system, in at most 100 bytes. Never for a viewer."}
                 by: *by
                 note: *string
@@ -58,7 +58,7 @@
     get:
       summary: All of those calls as CSV. Every export of calls is a 503 while the hub sorts them again
       x-role: feed
-      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &ofScenes {name: show, in: query, description: "Only the calls of the scenes that /v1/scenes gives for this.", schema: {type: string, enum: [unowned, owned, news]}}, &ofTeam {name: owner, in: query, description: "Only the calls of that team's scenes. It needs a role that reads whole calls.", schema: *string}, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &ofScenes {name: show, in: query, description: "Only the calls of the scenes that /v1/scenes gives for this.", schema: {type: string, enum: [unowned, owned, news, reopened]}}, &ofTeam {name: owner, in: query, description: "Only the calls of that team's scenes. It needs a role that reads whole calls.", schema: *string}, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each household., content: {text/csv: {}}}
         default: *error
@@ -93,6 +93,7 @@
               properties:
                 state: *callState
                 owner: *callOwner
+                despite: *despite
                 ticket: *ticket
                 answer: &callAnswer {type: string, description: "Up to 300 characters for the row's one sender, who reads them on the receipt. It cannot be taken back. Never for a viewer."}
                 by: *by

@@ -4,7 +4,7 @@
       description: A crew gets only the scenes that its name has.
       x-role: viewer
       parameters:
-        - {name: show, in: query, description: "Only those that nobody has, those that a team has, or those of them that a commander must look at again. The last are listed by the urgency of the unread messages' own words, then those first that reopen a call that was in danger, and then the newest first.", schema: {type: string, enum: [unowned, owned, news]}}
+        - {name: show, in: query, description: "Only those that nobody has, those that a team has, or those of them that a commander must look at again. The last are listed by the urgency of the unread messages' own words, then those first that reopen a call that was in danger, and then the newest first. `reopened` gives only those with such a reopening, the newest first.", schema: {type: string, enum: [unowned, owned, news, reopened]}}
         - *callDistrict
         - {name: owner, in: query, description: "Only those of this team. Capitals and spaces do not matter. Never for a viewer or a crew.", schema: *string}
         - {name: households, in: query, description: "How many rows of each scene to give, the gravest first. A page has at most 2,000.", schema: {type: integer, default: 0}}

@@ -9,7 +9,7 @@
         next: {type: string, description: There if more follow.}
         counts: &callCounts
           type: object
-          required: [open, flood, acknowledged, closed, calls, version, waiting]
+          required: [open, flood, acknowledged, calls, version, waiting]
           properties:
             open: *integer
             flood: {type: integer, description: The open rows that only a flooding or muted device has called about.}
@@ -17,7 +17,7 @@
             doubtful: {type: integer, description: "Messages that are no call and may be pleas. Only `kind=doubtful` lists them."}
             unfetched: {type: integer, description: "Those of them whose texts are still at their cloudlets."}
             acknowledged: *integer
-            closed: *integer
+            closed: {type: integer, description: "Left out for a district's token while the hub counts them, for about 2 s per million after a start or new borders."}
             calls: {type: integer, description: The reports behind all rows.}
             version: {type: integer, description: It rises whenever a row changes.}
             waiting: {type: integer, description: The calls that wait for a link.}

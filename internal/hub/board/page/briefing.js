@@ -1,7 +1,7 @@
 // A briefing of two pages: where lives are at stake, the ranking, and what has changed since the last briefing.
 
 import { addressOf, callsOf, changesOf, fetchDistricts, isSilent, overview, worstFirst } from "./districts.js";
-import { eventLink, isolated, joined, link, make, present } from "./dom.js";
+import { button, eventLink, isolated, joined, link, make, present } from "./dom.js";
 import { reasonsOf, scenesAddress } from "./gravest.js";
 import { fetchIncidents, scopeOf, standing, withOwnRanks } from "./incidents.js";
 import { fetchLate } from "./late.js";
@@ -25,6 +25,9 @@ const mostRows = 15;
 const mostScenes = 10;
 const mostNames = 6;
 const printedKey = "crest-briefed-";
+
+/** @type {Map<string, number>} by district, the epoch of a briefing that went to the print dialog. A browser does not tell whether that was cancelled. */
+const maybePrinted = new Map();
 
 /**
  * Gives the epochs of the last two briefings that this browser has printed, the later first.
@@ -75,14 +78,38 @@ export async function briefingView(board, argument) {
   const title = `${status.drill ? "Exercise: b" : "B"}riefing${district && ` for ${districtName(district)}`} as of ${clock(Date.parse(latest.ends_at))}`;
   const suffix = encoded && "=" + encoded;
   return {
-    nodes: [make("article", "card briefing", make("h2", "", make("span", "", title), make("span", "stamp", coverage(latest))), ...paragraphs, ...sections, sums)],
+    nodes: present([
+      askIfPrinted(board, district, suffix),
+      make("article", "card briefing", make("h2", "", make("span", "", title), make("span", "stamp", coverage(latest))), ...paragraphs, ...sections, sums),
+    ]),
     ranking: district ? latest : undefined,
     timeline: { label: "Changes since", epochs, epoch, suffix },
     onPrint() {
-      lasting[printedKey + district] = String([...new Set([latest.epoch, ...printedEpochs(district)])].slice(0, 2));
-      location.replace(`#/briefing/${epoch}${suffix}`); // A second copy must cover the same time.
+      maybePrinted.set(district, Math.min(latest.epoch, maybePrinted.get(district) ?? Infinity)); // Whoever has the first copy must miss nothing.
+      board.show();
     },
   };
+}
+
+/**
+ * Until it is answered, each further copy covers the same changes, and any new ones.
+ * @param {Board} board
+ * @param {string} district
+ * @param {string} suffix of the page's address
+ */
+function askIfPrinted(board, district, suffix) {
+  const epoch = maybePrinted.get(district);
+  if (epoch === undefined) return false;
+  const answer = (/** @type {boolean} */ wasPrinted) => {
+    maybePrinted.delete(district);
+    if (wasPrinted) {
+      lasting[printedKey + district] = String([...new Set([epoch, ...printedEpochs(district)])].slice(0, 2));
+      location.replace(`#/briefing/${suffix}`);
+    }
+    board.show();
+  };
+  return make("div", "card actions if-printed", make("span", "", `Was the briefing of ${clock(board.endOf(epoch), board.now)} printed? If so, the next one goes on from it.`),
+    Object.assign(button("Yes, it was printed", () => answer(true)), { className: "primary" }), button("No", () => answer(false)));
 }
 
 /**

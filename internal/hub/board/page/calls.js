@@ -6,7 +6,7 @@ import { fetchCalls, fetchForPaper } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
-import { sightOf, unplacedMark } from "./households.js";
+import { isOnAll, sightOf, unplacedMark } from "./households.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { assignScene, decideOnAll, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
@@ -58,9 +58,9 @@ export async function callsView(board, argument) {
   showFilters(board, asked, page.calls, address);
   const { open, flood, acknowledged, closed, unfetched = 0 } = page.counts;
   /** @type {[string, string][]} */
-  const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
+  const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", closed === undefined ? "Closed" : `${closed.toLocaleString()} closed`]];
   const heading = card(ofDoubts ? "Possible pleas" : "Life-safety calls",
-    ofDoubts && make("p", "hint", "These messages made no call, and their senders have not said whether a life is in danger. The likeliest pleas are first. One that you acknowledge, assign or answer moves to the calls, and stays there after an undo."),
+    ofDoubts && make("p", "hint", "These messages made no call, and their senders have not said whether a life is in danger. The likeliest pleas are first. One that you acknowledge, assign or answer moves to the calls."),
     !ofDoubts && make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to))),
     !ofDoubts && make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
@@ -176,7 +176,9 @@ export async function withEarlier(board, c) {
  */
 export function row(board, c, earlier, scene) {
   const head = c.history.findLast((p) => headsRow(p, c));
-  const others = c.history.filter((p) => (p.says && p !== head) || (p.decision && (c.conflict || saysMore(p.decision))));
+  const above = c.conflict ? [] : c.history.filter((p) => isOnAll(p, scene?.households ?? []));
+  const others = c.history.filter((p) => (p.says && p !== head) || (p.decision && (c.conflict || saysMore(p.decision)) && !above.includes(p)));
+  const notesAbove = above.filter((p) => p.decision?.note).length;
   const sameDevice = [...new Set([c.follows ?? [], c.same_sender ?? []].flat())].filter((id) => !scene?.calls.includes(id));
   const facts = present([
     link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
@@ -192,11 +194,12 @@ export function row(board, c, earlier, scene) {
     make("p", "facts",
       !!scene?.unread?.includes(c.id) && make("span", "mark", "News since its team was sent"),
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
+      notesAbove > 0 && make("span", "mark ruled", `${count(notesAbove, "note")} on the whole scene, above`),
       !!c.conflict && make("span", "mark silent", "Decisions made across a cut link conflict, or date from before a restore. Read them, and decide again."),
       !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
       !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
-      c.state === "open" && !!c.decision && ["doubtful", "unread"].includes(c.kind ?? "") && make("span", "mark", "Counted among the calls since its first decision"),
+      c.state === "open" && !!c.decision && !c.decision.undo && ["doubtful", "unread"].includes(c.kind ?? "") && make("span", "mark", "Counted among the calls since its first decision"),
       c.flood && make("span", "mark", "Repeated caller"),
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
@@ -239,7 +242,7 @@ export function whereOf(m) {
  * @param {Board} board
  * @param {CallPast} p
  */
-function past(board, p) {
+export function past(board, p) {
   if (p.decision) {
     const { by, note, at, answer, site } = p.decision;
     if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer)), !!note && " Note: ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));

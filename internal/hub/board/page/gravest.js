@@ -22,7 +22,9 @@ export async function fetchGravest(board, district) {
   /** @type {(show: string, limit: number) => Promise<ScenesPage>} */
   const first = (show, limit) => board.hub.get(`/v1/scenes?${new URLSearchParams({ show, district, limit: String(limit) })}`);
   const [{ scenes, counts, partial = false }, withNews] = await Promise.all([first("unowned", listed), first("news", listed)]);
-  return { scenes, with_news: withNews.scenes, districts: [], news: counts.news, unowned: counts.unowned, partial, district };
+  const reopened = counts.news > listed ? (await first("reopened", listed)).scenes : [];
+  const further = reopened.filter((s) => !withNews.scenes.some(({ id }) => id === s.id));
+  return { scenes, with_news: [...withNews.scenes, ...further], districts: [], news: counts.news, unowned: counts.unowned, partial, district };
 }
 
 /**

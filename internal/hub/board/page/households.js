@@ -42,6 +42,17 @@ export function withoutRepeats(c, households) {
 }
 
 /**
+ * Reports whether a note or a crew's report is on each of a scene's households, so that the scene's own card shows it.
+ * @param {CallPast} p
+ * @param {Call[]} households
+ */
+export function isOnAll({ decision: d }, households) {
+  /** @param {CallPast} other */
+  const isSame = ({ decision: other }) => !!d && other?.at === d.at && other.by === d.by && other.note === d.note && other.report === d.report;
+  return !!(d?.note || d?.report) && !d.answer && households.length > 1 && households.every((c) => c.history.some(isSame));
+}
+
+/**
  * Returns the list, and the calls that are ticked in it. Call recount once it is on the screen, and insistOnReading before a commander's decision is sent.
  * @param {Call[]} calls
  * @param {{closes?: boolean, unplaced?: string[], hasMore?: (c: Call) => boolean}} options hasMore says whether a row leaves out too much of its history to be ticked

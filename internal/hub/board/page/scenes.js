@@ -1,9 +1,9 @@
 // The open calls, a card for each address or building.
 
-import { leftOut, row, saveButtons, unheard, whereOf } from "./calls.js";
+import { leftOut, past, row, saveButtons, unheard, whereOf } from "./calls.js";
 import { fetchForPaper } from "./callspage.js";
 import { button, card, isolated, joined, keyed, link, list, make, present } from "./dom.js";
-import { away, withoutRepeats } from "./households.js";
+import { away, isOnAll, withoutRepeats } from "./households.js";
 import { Refusal } from "./hub.js";
 import { assignScene, decideOnScene } from "./several.js";
 import { pleasWarning } from "./tally.js";
@@ -113,6 +113,7 @@ function sceneCard(board, s, households) {
     link(page, count(s.calls.length, "call")), whereOf({ ...s, place: "" }), !s.at_cloudlet && navigation(board, s),
     !!s.district && link(`#/scenes/district=${encodeURIComponent(s.district)}`, districtName(s.district)), `since ${clock(since, board.now)}, ${duration(board.now - since)}`,
   ]);
+  const onAll = households?.[0]?.history.filter((p) => isOnAll(p, households)) ?? [];
   const node = make("li", `card call scene ${s.owner && !s.news ? "acknowledged" : "open"}`,
     make("div", "grow",
       make("h3", "", make("span", "state", s.owner ? isolated(s.owner) : "Nobody has it"), link(page, isolated(s.title))),
@@ -124,7 +125,8 @@ function sceneCard(board, s, households) {
         !!s.report && make("span", s.report === "arrived" ? "mark ruled" : "mark", reports[s.report]),
         !!s.unread && make("span", "mark", `News in ${count(s.unread.length, "call")}`),
         teamsNearby.length > 0 && make("span", "mark", isolated(teamsNearby.join(", ")), " may be at this place"),
-        ...joined(facts, " · "))),
+        ...joined(facts, " · ")),
+      onAll.length > 0 && list(onAll.map((p) => past(board, p)), "")),
     board.mayRule && make("div", "actions",
       Object.assign(button("Assign", () => assignScene(board, s.id)), { className: s.owner ? "" : "primary" }),
       ...(households ? decideOnScene(board, s, households) : [])),
