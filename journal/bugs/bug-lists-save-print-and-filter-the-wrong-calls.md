@@ -9,6 +9,8 @@
 
 ## Left as it is
 
+The first two were [fixed later](bug-undone-plea-stays-a-call.md).
+
 - **A search finds no note.** It is documented to cover texts, contacts, owners and IDs. Notes would need the index of words to be built anew. The CSV has them.
 - **A possible plea stays among the calls after its Acknowledge is undone,** so the header counts a call while the possible pleas still list it. The index knows how many decisions a row has, and not which were undone. Staying is the safe side, so the row now says why it counts (`TestAPossiblePleaSaysWhyItCountsAsACallAfterAnUndo`). That explains the count, and does not change it.
 - **Two teams that were sent across a cut** both show already, as `calls.TestTwoTeamsThatWereSentAcrossACutShowUntilACommanderHasSeenThem` checks.

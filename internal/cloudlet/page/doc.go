@@ -43,6 +43,8 @@
 //     there does.
 //   - Without scripts, a closed page can show again while the cloudlet is down, or if the browser keeps the whole page in memory,
 //     which Chromium does not.
+//   - Without scripts, or on a form that was itself posted, Back from an error page can lack the last second's typing if the phone
+//     was busy as it was sent.
 //
 // # Who counts as one reporter
 //
