@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
+	"crest/internal/base/sleep"
 )
 
 // Raft's log and snapshot hold the texts of calls, and bbolt leaves deleted entries in its free pages. So a purge takes
@@ -20,8 +22,11 @@ const toForgetFile, forgottenFile = "to-forget", "forgotten"
 // ErrForgetting ends a hub whose next start rewrites Raft's log.
 var ErrForgetting = errors.New("the hub starts again, to delete a purged operation from Raft's log")
 
-// HasForgotten reports whether Forget has been carried out for a purge.
-func (n *Node) HasForgotten(purge string) bool {
+// HasForgotten reports whether Forget has been carried out for a purge. It waits for Raft to start, which finishes that.
+func (n *Node) HasForgotten(ctx context.Context, purge string) bool {
+	for isLive := true; isLive && n.raft.Load() == nil; {
+		isLive = sleep.For(ctx, leaderTimeout/50)
+	}
 	done, _ := os.ReadFile(filepath.Join(n.Dir, RaftDir, forgottenFile)) // Without it, it is done again.
 	return string(done) == purge
 }

@@ -18,8 +18,8 @@ import (
 
 const (
 	erasePause = time.Second
-	// turnPatience is how long a hub waits for each one before it to restart.
-	turnPatience = 3 * time.Second
+	// turnPatience is how long a hub waits for each one before it to restart. A far hub needs several seconds to be level again.
+	turnPatience, turnCheck = 15 * time.Second, 30 * time.Millisecond
 )
 
 // Purge has an ended operation deleted everywhere. It is safe to repeat.
@@ -62,7 +62,7 @@ func (s *Service) erase(ctx context.Context, list operation.List) error {
 		return err
 	}
 	done := operation.Progress{Running: list.Running().ID, Erased: list.Purged()}
-	if node, purge := s.Members.Node, fmt.Sprint(done.Erased); node != nil && !node.HasForgotten(purge) {
+	if node, purge := s.Members.Node, fmt.Sprint(done.Erased); node != nil && !node.HasForgotten(ctx, purge) {
 		s.awaitTurn(ctx, done.Erased)
 		return node.Forget(purge)
 	}
@@ -78,7 +78,7 @@ func (s *Service) awaitTurn(ctx context.Context, purged []operation.ID) {
 	hubs = append(slices.DeleteFunc(hubs, func(id string) bool { return id == leader }), leader)
 	for _, id := range hubs[:max(slices.Index(hubs, s.Config.ID), 0)] {
 		for began := time.Now(); !slices.Equal(s.Ledger.Progress()[hubNode(id)].Erased, purged) && time.Since(began) < turnPatience; {
-			if !sleep.For(ctx, turnPatience/100) {
+			if !sleep.For(ctx, turnCheck) {
 				return
 			}
 		}
