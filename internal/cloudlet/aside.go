@@ -88,6 +88,7 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 	return errors.Join(whileNumbering(ctx, s.Log, whileHolding, func(ctx context.Context, outdated <-chan struct{}) error {
 		for conn, err := dialer.Dial(ctx); err == nil; conn, err = dialer.Dial(ctx) { // It fails only once ctx has ended.
 			h := &health{id: cfg.ID, log: s.Log, dialer: dialer, replies: s.health.replies}
+			h.forDesk = &logForDesk{Store: s.Log, isInADrill: s.health.rulesForSenders().Settings.Drill, told: make(chan struct{}), ended: conn.Done()}
 			h.rules.Store(s.health.rules.Load())
 			h.conn.Store(conn)
 			responder := rounds.NewResponderAside(cfg.ID, s.frame, heldFiles{s.Config.Dir}.sets(), s.health.words.Load())

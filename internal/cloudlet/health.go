@@ -49,6 +49,8 @@ type health struct {
 	firstHasEnded bool
 	// lastMarked is the last argument of marked that needed a change, and its result.
 	lastMarked atomic.Pointer[[2]*rules.Rules]
+	// forDesk is nil but on a link aside.
+	forDesk *logForDesk
 	// takeHidden saves the list of hidden photos.
 	takeHidden dispatch.Handler
 

@@ -43,7 +43,9 @@ func (h *health) serveDispatches(ctx context.Context, conn *link.Conn, calls dis
 		calls = remote.PlainCalls(calls)
 	} else {
 		maps.Copy(all, handlers)
-		all[dispatch.Operations] = lifeline.Handle(h.followOperations)
+		if all[dispatch.Operations] = lifeline.Handle(h.followOperations); h.forDesk != nil {
+			all[dispatch.Operations] = lifeline.Handle(h.forDesk.hear)
+		}
 		all[dispatch.RawReports] = (&excerpt.Server{Log: h.log}).Answer
 	}
 	dispatch.Serve(ctx, conn, calls, all)

@@ -11,7 +11,9 @@ import (
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
@@ -23,10 +25,10 @@ import (
 // errNextOperation ends a run whose log has gone on to a later operation. The next run derives everything afresh.
 var errNextOperation = errors.New("a new operation has begun")
 
-// ofOneOperation names what a cloudlet's folder holds about one operation's events and calls, beside the log and the outbox.
+// ofOneOperation names what a cloudlet's folder holds about one operation's events and calls, beside the log, the outbox and the replies.
 var ofOneOperation = []string{
 	setsFile, "counted.book", censusFolder, LocalDir, "ranked.json", "offered.json",
-	"replies", "corrections.json", "endings", "waiting-calls.cache", "named-writers.cache",
+	"corrections.json", "endings", "waiting-calls.cache", "named-writers.cache",
 }
 
 // enterOperation readies the folder for the log's operation, and returns that.
@@ -38,8 +40,26 @@ func enterOperation(log *store.Store, settings rules.Settings) (operation.Operat
 	}
 	return running, operation.Enter(log.Dir(), running.ID, func(was operation.ID) error {
 		slog.Info("the cloudlet follows a new operation", "name", running.Title(), "drill", running.Drill)
-		return errors.Join(outbox.KeepOnly(log.Dir(), homeward.Leaving(was, list, settings)), removeAll(log.Dir(), ofOneOperation))
+		keys := keysIn(log)
+		sieve := homeward.Leaving(was, list, settings).Sparing(func(key uint64) bool { return keys[key] })
+		if err := replies.KeepOnly(log.Dir(), func(id report.OriginID) bool { return keys[call.KeyOf(id)] }); err != nil {
+			slog.Warn("cannot keep the replies to the calls that go on, so the hubs will send them again", "error", err)
+			if err := replies.Forget(log.Dir()); err != nil {
+				return err
+			}
+		}
+		return errors.Join(outbox.KeepOnly(log.Dir(), sieve), removeAll(log.Dir(), ofOneOperation))
 	})
+}
+
+// keysIn returns those of the running operation's reports, as far as they can be read.
+func keysIn(log *store.Store) map[uint64]bool {
+	keys := map[uint64]bool{}
+	note := func(saved store.Saved) error { keys[call.KeyOf(saved.Report.Origin.ID)] = true; return nil }
+	if err := store.ScanPastDamage(log, 0, log.Head(), note, func(uint64) {}); err != nil {
+		slog.Warn("cannot read all the reports that go on to the new operation", "error", err)
+	}
+	return keys
 }
 
 // recallOperation keeps, beside the witness, whether the first operation has ended. A new disk has only the rules

@@ -51,7 +51,7 @@ func (l taskLog) Window(near *rounds.Task, reader *tally.Reader, cuts ranking.Cu
 	if near != nil && reader == near.Reader {
 		return l.u.cacheFor(near).Window(reader, cuts, tally.Final)
 	}
-	return votes.New(l.u.log, l.u.health.id, l.u.abandon).Window(reader, cuts, tally.Final)
+	return votes.New(l.u.health.voting(), l.u.health.id, l.u.abandon).Window(reader, cuts, tally.Final)
 }
 
 // withLog runs a part of the responder's work that needs the disk.

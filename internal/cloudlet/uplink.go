@@ -76,7 +76,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u := &uplink{log: log, time: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
 	u.book.log, u.isPost = log, cfg.Post != nil && cfg.Post.Listen != ""
 	responder.SetBook(u.book.load())
-	u.votes = votes.New(log, cfg.ID, u.abandon)
+	u.votes = votes.New(health.voting(), cfg.ID, u.abandon)
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
 	u.photos = photoserver.New(carrier.WithPreviews{Store: log}, &u.recent)
@@ -386,7 +386,7 @@ func (u *uplink) cacheFor(task *rounds.Task) *votes.Cache {
 		return u.votes
 	}
 	if u.pastUsedIn = u.answered; u.pastVotes == nil {
-		u.pastVotes = votes.New(u.log, u.health.id, u.abandon)
+		u.pastVotes = votes.New(u.health.voting(), u.health.id, u.abandon)
 	}
 	return u.pastVotes
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
@@ -100,5 +100,57 @@ func TestACallerWhoIsFetchedFromADrillGetsHerAnswer(t *testing.T) {
 	r.until("the purge has reached every node", func() bool {
 		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 0
 	})
-	knownbug.Always(t, "fetched-call-stays-in-the-drill", errorIf(!isAnswered(), "the purge has deleted her report at its cloudlet"))
+	if !isAnswered() {
+		t.Fatal("the purge has deleted her report at its cloudlet")
+	}
+	cut(r, near)
+	site := r.deskAt(near)
+	awaitAt(site, "/calls/C-p1-2", "her call", func(row calls.Row) bool { return row.Name == "30 Ash Street" })
+	site.decide("C-p1-2", `{"state": "acknowledged", "owner": "Boat 3", "by": "Shelter"}`)
+	awaitAt(site, "/calls/C-p1-2", "her boat", func(row calls.Row) bool { return row.Owner == "Boat 3" })
+}
+
+func TestAPleaAndItsNoDrillThatWaitAtTwoCloudletsMeetAfterTheDrill(t *testing.T) {
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	healNear, healFar := cut(r, near), cut(r, far)
+	r.post(near, "application/json", []byte(`{"reporter": "actor", "text": "We are trapped at 40 Oak Avenue"}`))
+	r.post(near, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`))
+	r.call(report.Report{Reporter: "ana", Text: report.NoDrill})
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	healNear()
+	r.until("her first cloudlet follows", func() bool { return !r.formSaysDrill(near) })
+	healFar()
+	r.wantText("/v1/calls", "30 Ash Street")
+	for _, row := range get[callsPage](r, "/v1/calls").Calls {
+		if row.Reporter != "ana" {
+			t.Errorf("the storm has %+v", row)
+		}
+	}
+}
+
+// Ana says that it is no drill only after her site's staff have given her and an actor a team.
+func TestASitesDecisionOnAnActorAndAVictimOutlastsTheDrill(t *testing.T) {
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	heal, site := cut(r, far), r.deskAt(far)
+	actor := r.call(report.Report{Reporter: "actor", Text: "We are trapped at 40 Oak Avenue"})
+	ana := r.call(report.Report{Reporter: "ana", Text: "We are trapped at 30 Ash Street"})
+	site.shows(actor, call.Open)
+	site.shows(ana, call.Open)
+	both := fmt.Sprintf(`{"calls": [{"id": %q, "seen": 1}, {"id": %q, "seen": 1}], "state": "acknowledged", "owner": "Boat 3", "by": "Shelter"}`, actor, ana)
+	if status, answer := site.request(http.MethodPost, "/calls", both); status != http.StatusOK {
+		t.Fatalf("the site says %d: %s", status, answer)
+	}
+	r.call(report.Report{Reporter: "ana", Text: report.NoDrill})
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	heal()
+	r.wantText("/v1/calls/"+ana, "Boat 3")
+	for _, row := range get[callsPage](r, "/v1/calls").Calls {
+		if row.Reporter != "ana" {
+			t.Errorf("the storm has %+v", row)
+		}
+	}
 }

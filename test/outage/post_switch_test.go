@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/base/ports"
 )
 
@@ -29,5 +28,7 @@ func TestAPostRanksNoEndedDrillOfANeighbourThatHasMissedTheSwitch(t *testing.T) 
 	r.awaitReady(r.layout.Cloudlets[far])
 	r.tell(far, depot, 8)
 	p := r.deskAt(near).ranks(2, map[scene]uint64{depot: 8})
-	knownbug.Always(t, "post-ranks-an-ended-drill", errorIf(p.at(market).Reporters > 0, "the post ranks the drill's event in the storm"))
+	if p.at(market).Reporters > 0 {
+		t.Fatal("the post ranks the drill's event in the storm")
+	}
 }

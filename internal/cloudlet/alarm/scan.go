@@ -33,13 +33,18 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 		again = append(again, a.Log.Owed(s.cursor.Marks[0].Seq)...)
 	}
 	s.readAgain(slices.DeleteFunc(again, func(seq uint64) bool { return seq > from })...)
-	for ctx.Err() == nil {
+	for fetched := 0; ctx.Err() == nil; {
 		a.passed = from
+		position, moved := a.reports.Position()
+		if all, lacked := a.Log.Fetched(); a.held == nil && len(all)+len(lacked) != fetched {
+			fetched = len(all) + len(lacked)
+			s.readAgain(all...)
+			s.want(slices.Clone(lacked)...)
+		}
 		var retry <-chan time.Time
 		if sought := a.hearOf(s, a.visitors.takeUnsought()); !a.catchUp(s, from) || !sought {
 			retry = time.After(retryPause)
 		}
-		position, moved := a.reports.Position()
 		if from >= position.Head {
 			select {
 			case <-moved:
@@ -143,7 +148,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if got.Danger {
 		a.noteCall(r, got)
 	}
-	if s.isFromBeforeCalls(&saved) {
+	if s.isFromBeforeCalls(&saved) || a.Log.IsSettled(saved.Seq) || a.Log.WasQuoted(saved.Seq) && !a.skips.Load() {
 		return nil
 	}
 	if s.takeOver(saved.Seq) || s.hubsHave(saved.Seq) {

@@ -100,6 +100,9 @@ func (s *Server) Answer(_ context.Context, question []byte) ([]byte, error) {
 func pack(log *store.Store, after, through uint64) ([]byte, error) {
 	var w wire.Writer
 	err := log.Scan(after, through, func(saved store.Saved) error {
+		if saved.IsKept {
+			return nil
+		}
 		w.Uint(saved.Seq - after)
 		saved.Report.Unknown = "" // No ranking reads it.
 		w.Bytes(report.AppendSaved[[sha256.Size]byte](nil, &saved.Report, nil))

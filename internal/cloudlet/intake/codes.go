@@ -49,9 +49,6 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 	is := func(other string) bool { return hmac.Equal([]byte(code), []byte(other)) }
 	at := func(seq uint64) (store.Saved, error) {
 		saved, err := h.Store.Confirmed(seq)
-		if errors.Is(err, store.ErrNotFound) {
-			saved, err = h.recalled(seq)
-		}
 		if err == nil && !is(h.codeOf(given, saved.Report.Origin.ID)) && !is(h.earlierCodeOf(&saved)) {
 			return store.Saved{}, store.ErrNotFound
 		}
@@ -75,15 +72,6 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 		return store.Saved{}, store.ErrPaused
 	}
 	return store.Saved{}, cmp.Or(err, store.ErrNotFound)
-}
-
-// recalled returns a report of an ended drill that a commander has acted on since. Each operation begins with no replies.
-func (h *handler) recalled(seq uint64) (store.Saved, error) {
-	left, err := h.Store.GetInDrill(seq)
-	if err == nil && !h.Replies.StatusOf(left.Report.Origin.ID, nil).Seen {
-		return store.Saved{}, store.ErrNotFound
-	}
-	return left.Saved, err
 }
 
 // heldUnder returns the report that is still held, and whose code passes a test.

@@ -40,7 +40,7 @@ func TestAReplyOfRealJustAfterADrillBringsItsTextsAlong(t *testing.T) {
 	}
 }
 
-func TestATextThatStayedInADrillGetsOnlyTheAnswersFromAfterIt(t *testing.T) {
+func TestATextThatStayedInADrillIsAnsweredOnlyOnceItIsFetched(t *testing.T) {
 	var status atomic.Int64
 	status.Store(http.StatusOK)
 	d, answers, taken := answering(t, store.Numbering, &status)
@@ -49,16 +49,22 @@ func TestATextThatStayedInADrillGetsOnlyTheAnswersFromAfterIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	now, _ := log.Now()
+	text, _ := log.Get(1)
 	storm := operation.ID(now.UnixMilli() + 2)
 	reader := store.Reader{SaysExercise: true, Sort: func(*report.Report) store.Sort { return store.Plea }}
 	if err := log.Follow(t.Context(), operation.Order{List: operation.List{{Drill: true}, {ID: storm}}}, reader); err != nil || !log.IsOfAnEndedOperation(1) {
 		t.Fatalf("the drill's text has not stayed behind: %v", err)
 	}
-	answers = []call.Reply{
-		{To: answers[0].To, Text: "played", Key: 1, At: storm.Time().Add(-time.Second)},
-		{To: answers[0].To, Text: "A boat is coming", Key: 2, At: storm.Time().Add(time.Second)},
+	answers = []call.Reply{{To: answers[0].To, Text: "A boat is coming", Key: 2, At: storm.Time().Add(time.Second)}}
+	texter := d.newTexter()
+	if isFinished := texter.textAll(t.Context(), answers, time.Now()); isFinished || len(taken) > 0 {
+		t.Fatal("the answer has gone to an actor, or is given up")
 	}
-	d.newTexter().textAll(t.Context(), answers, time.Now())
+	fetch := operation.Fetch{Number: 1, Into: storm, Sender: call.SenderKey(text.Report.Reporter)}
+	if err := log.Follow(t.Context(), operation.Order{Fetches: []operation.Fetch{fetch}}, reader); err != nil {
+		t.Fatal(err)
+	}
+	texter.textAll(t.Context(), answers, time.Now())
 	if len(taken) != 1 || <-taken != "A boat is coming" {
 		t.Error("the phone has not got just the real answer")
 	}

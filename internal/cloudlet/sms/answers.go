@@ -145,23 +145,18 @@ func (t *texter) findPhones(answers []call.Reply) {
 			}
 		}
 	}
-	noteSince := func(saved store.Saved, since time.Time) {
+	note := func(saved store.Saved) {
 		var phone string
 		if Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
 			phone = saved.Report.Contact
 		}
 		for _, answer := range sought[saved.Report.Origin.ID] {
-			if !answer.At.Before(since) {
-				t.phones[answer.Key] = cmp.Or(t.phones[answer.Key], phone)
-			}
+			t.phones[answer.Key] = cmp.Or(t.phones[answer.Key], phone)
 		}
 	}
-	note := func(saved store.Saved) { noteSince(saved, time.Time{}) }
 	for origin := range sought {
 		if saved, err := t.log.FindOrigin(origin); err == nil {
 			note(saved)
-		} else if left, err := t.log.FindInDrill(origin); err == nil {
-			noteSince(left.Saved, left.Ended)
 		}
 	}
 	if mode, _ := t.log.Mode(); mode == store.Holding && len(sought) > 0 { // The log has no index then. What cannot be read is sought again.

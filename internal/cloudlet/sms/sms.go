@@ -31,7 +31,6 @@ var phoneNumber = regexp.MustCompile(`^\+?\d{7,15}$`)
 type Log interface {
 	Save(ctx context.Context, r *report.Report, photos [][]byte) (seq uint64, repeated bool, err error)
 	FindOrigin(report.OriginID) (store.Saved, error)
-	FindInDrill(report.OriginID) (store.InDrill, error)
 	Find(reporter, id string) (store.Saved, error)
 	MayHaveHad(r *report.Report, sent time.Time) (bool, error)
 	Operations() (operation.List, <-chan struct{})

@@ -38,6 +38,8 @@ func decodeContent(content []byte) (report.Report, []Digest, error) {
 // sameTarget reports whether a report corrects what a saved one does. That may have more names for it than were sent.
 func sameTarget(sent, saved *report.Report) bool {
 	switch a, b := sent.CorrectsID, saved.CorrectsID; {
+	case a == suffixed("unknown", sent.Corrects) && sent.Corrects == saved.Corrects: // Its target has stayed in an ended operation since.
+		return true
 	case a != "" && b != "":
 		return a == b || a == unsuffixed(b) || b == unsuffixed(a)
 	case !sent.CorrectsOrigin.IsZero() && !saved.CorrectsOrigin.IsZero():

@@ -44,7 +44,7 @@ func (d division) purges() func(seq uint64, r record) bool {
 		drill, isPlayed := d.Operations.EndedDrillOf(operation.OfReport(&content))
 		for i, s := range left {
 			// A drill's report that was copied here later is the drill's.
-			if s.has(seq) && seq <= ends[i] && (!isPlayed || s.Operation <= drill.ID) {
+			if s.keeps(seq) || s.has(seq) && seq <= ends[i] && (!isPlayed || s.Operation <= drill.ID) {
 				return false
 			}
 		}
@@ -66,7 +66,7 @@ func (s *state) hasPurged(entries []entry) bool {
 
 func (s *state) progress() operation.Progress {
 	running := s.scopeOf(s.Operations.Running().ID)
-	return operation.Progress{Running: s.Operations.Running().ID, Warning: running.Warning, Recalled: running.Recalled, Erased: s.Erased}
+	return operation.Progress{Running: s.Operations.Running().ID, Warning: running.Warning, Recalled: running.Recalled, LastFetch: running.LastFetch, Erased: s.Erased}
 }
 
 // Progress says how far this disk has followed the operations.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -16,13 +17,19 @@ const mostKept = 400_000
 // Follow gives each operation that is new to the log its share. That waits for the hub's clock.
 // Afterwards, whatever was read from the log in an earlier operation must be forgotten.
 func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader) error {
+	s.following.Lock()
+	defer s.following.Unlock()
 	was := s.current.Load().division
-	if was.Operations.Covers(order.List) {
+	if was.Operations.Covers(order.List) && !slices.ContainsFunc(order.Fetches, s.Progress().Lacks) {
 		return nil
 	}
 	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
 	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
 		return ErrPaused
+	}
+	now, lacked, err := s.fetch(now, was.Operations.Running().ID, order.Fetches, reader)
+	if err != nil {
+		return err
 	}
 	before := now.scopeOf(was.Operations.Running().ID)
 	saidDrill := before.known.Running().Drill && reader.SaysExercise
@@ -42,10 +49,16 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 		if err != nil {
 			return err
 		}
+		next = next.withFetched(lacked, lacked) // They have had no link to leave by.
 		if now.Shares = append(now.Shares, next); now.kept() > mostKept {
 			slog.Error("too many calls go on to the next operation, so it gets all of the last one's reports, and a purge leaves them", "calls", len(next.Kept))
 			now.Shares[len(now.Shares)-1] = share{Operation: o.ID, Floor: ended.Floor, Began: next.Began, Warning: next.Warning, Kept: ended.Kept}
 		}
+		var more []uint64
+		if now, more, err = s.fetch(now, o.ID, order.Fetches, reader); err != nil {
+			return err
+		}
+		lacked = append(lacked, more...)
 	}
 	defer s.awaitTwin()
 	return s.changeTime(ctx, func(next state) error {
@@ -63,7 +76,7 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 
 func (d division) kept() (n int) {
 	for _, s := range d.Shares {
-		n += len(s.Kept) + len(s.Overlooked) + len(s.Recalled)
+		n += len(s.Kept) + len(s.Overlooked) + len(s.Recalled) + len(s.Settled)
 	}
 	return n
 }
@@ -77,8 +90,8 @@ func (s *Store) cutInDoubt(ctx context.Context, t time.Time) (uint64, error) {
 	return cut, err
 }
 
-// shareAfter leaves to a drill only what was surely saved before its end. To a real operation, or a drill of which the form said nothing,
-// it leaves only what that has counted. follow_calls.go chooses what is kept of that.
+// shareAfter leaves to an operation what that has counted. To a drill it also leaves what was played there, but only what was
+// surely saved before its end, unless the form said nothing of it. follow_calls.go chooses what is kept of that.
 func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h operation.Handover, reader Reader) (next share, err error) {
 	if h, err = s.forThisLog(ctx, h, ended.known.Running()); err != nil {
 		return next, err
@@ -88,13 +101,28 @@ func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h 
 	if err = errors.Join(err, failure); err != nil {
 		return next, err
 	}
-	next = share{Operation: id, Floor: max(sure, ended.Floor), Began: began, Warning: ended.Warning, Counted: ended.Counted}
-	if wasPlayed := ended.known.Running().Drill && ended.Unwarned < sure; !wasPlayed {
-		if next.Floor, next.Counted, err = s.countedIn(ended, h); err != nil {
-			return next, err
+	var played stretches
+	if ended.known.Running().Drill && ended.Unwarned < sure {
+		played = played.with(max(ended.Unwarned, ended.Began), sure)
+		for _, r := range ended.Relapses {
+			played = played.without(r[0]-1, r[1])
 		}
+	} else {
+		sure = s.Head()
 	}
-	next.Counted = next.Counted.without(0, next.Floor)
+	stays, err := s.countedIn(ended, h, played)
+	if err != nil {
+		return next, err
+	}
+	stays = stays.without(sure, math.MaxUint64)
+	for _, earlier := range append(stretches{{0, ended.Floor}}, ended.Counted...) {
+		stays = stays.with(earlier[0], earlier[1])
+	}
+	next = share{Operation: id, Began: began, Warning: ended.Warning}
+	if len(stays) > 0 && stays[0][0] == 0 {
+		next.Floor = stays[0][1]
+	}
+	next.Counted = stays.without(0, next.Floor)
 	return next, s.keepCalls(ctx, ended, &next, h, reader)
 }
 
@@ -120,33 +148,29 @@ func (s *Store) forThisLog(ctx context.Context, h operation.Handover, ended oper
 	return own, err
 }
 
-// countedIn returns the last report before any that a real operation has not counted, and the stretches after it that one has.
-func (s *Store) countedIn(ended scope, h operation.Handover) (floor uint64, later stretches, _ error) {
-	later = later.with(0, min(h.Counted, s.Head()))
+// countedIn returns the stretches that an operation has counted, with those that were played in it. The real copies that it has yet to count are in neither.
+func (s *Store) countedIn(ended scope, h operation.Handover, played stretches) (counted stretches, _ error) {
+	counted = counted.with(0, min(h.Counted, s.Head()))
 	if len(h.Gaps) > 0 {
-		later = later.with(0, h.Cut)
+		counted = counted.with(0, h.Cut)
 	}
 	for _, gap := range h.Gaps {
-		later = later.without(gap[0], gap[1])
+		counted = counted.without(gap[0], gap[1])
 	}
-	if len(h.Uncounted) > 0 && s.Carries() {
-		err := s.scanIn(ended, 0, s.Head(), func(saved Saved) error {
-			r := &saved.Report
-			hasCounted := r.CountedElsewhere || !r.LapsesAt.IsZero() && r.LapsesIf == 0
-			if r.CarriedTo(s.Producer()) && h.Uncounted.Has(r.Origin.ID) && !hasCounted {
-				later = later.without(saved.Seq-1, saved.Seq)
-			}
-			return nil
-		})
-		if err != nil {
-			return 0, nil, err
+	for _, stretch := range played {
+		counted = counted.with(stretch[0], stretch[1])
+	}
+	if len(h.Uncounted) == 0 || !s.Carries() {
+		return counted, nil
+	}
+	err := s.scanIn(ended, 0, s.Head(), func(saved Saved) error {
+		r := &saved.Report
+		hasCounted := r.CountedElsewhere || !r.LapsesAt.IsZero() && r.LapsesIf == 0
+		isReal := !played.has(saved.Seq) || ended.known.WasRealBefore(ended.Operation, operation.OfReport(r))
+		if r.CarriedTo(s.Producer()) && h.Uncounted.Has(r.Origin.ID) && !hasCounted && isReal {
+			counted = counted.without(saved.Seq-1, saved.Seq)
 		}
-	}
-	for _, earlier := range append(stretches{{0, ended.Floor}}, ended.Counted...) {
-		later = later.with(earlier[0], earlier[1])
-	}
-	if len(later) > 0 && later[0][0] == 0 {
-		floor = later[0][1]
-	}
-	return floor, later, nil
+		return nil
+	})
+	return counted, err
 }

@@ -59,6 +59,8 @@ type keeper struct {
 	ended scope
 	// kept has the seqs that go on. The hubs must be sent the overlooked and the recalled again.
 	kept, overlooked, recalled map[uint64]bool
+	// closed has the seqs of the handover's Closed.
+	closed []uint64
 	// callers are the senders whose words go on. unsent has all that the hubs may lack of each sender.
 	callers map[string]bool
 	unsent  map[string][]uint64
@@ -97,6 +99,7 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	}
 	maps.Copy(k.kept, k.overlooked)
 	maps.Copy(k.kept, k.recalled)
+	next.Settled = slices.DeleteFunc(ended.Settled.with(k.closed), func(seq uint64) bool { return k.kept[seq] || !next.has(seq) })
 	next.HasCalls = len(k.kept) > 0
 	maps.DeleteFunc(k.kept, func(seq uint64, _ bool) bool { return next.has(seq) || !ended.has(seq) })
 	next.Kept, next.Overlooked, next.Recalled = slices.Sorted(maps.Keys(k.kept)), slices.Sorted(maps.Keys(k.overlooked)), slices.Sorted(maps.Keys(k.recalled))
@@ -142,7 +145,7 @@ func (k *keeper) isRealItself(saved *Saved) bool {
 
 func (k *keeper) isSent(seq uint64) bool {
 	_, isDone := slices.BinarySearch(k.Done, seq)
-	return seq <= k.Sent || isDone
+	return seq <= k.Sent || isDone || k.ended.Settled.has(seq)
 }
 
 // keepCarried also counts as sent the calls that have come to the hubs by another way, and were closed.
@@ -155,7 +158,7 @@ func (k *keeper) keepCarried() error {
 	k.Done = slices.Clone(k.Done)
 	for _, stub := range k.Closed {
 		if saved, err := k.FindOrigin(stub.Origin); err == nil {
-			k.Done = append(k.Done, saved.Seq)
+			k.Done, k.closed = append(k.Done, saved.Seq), append(k.closed, saved.Seq)
 		} else if !errors.Is(err, ErrNotFound) {
 			return err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,11 +24,9 @@ func TestARealReportThatNobodyHasRankedOutlastsADrill(t *testing.T) {
 			t.Fatal("the drill lacks the report that it was to rank")
 		}
 	}
-	var wrong error
-	if s.IsOfAnEndedOperation(1) {
-		wrong = errors.New("the real report was left to the drill, which never ranked it")
+	if shown := shownSeqs(t, s); !slices.Equal(shown, []uint64{1}) || s.Floor() != 0 {
+		t.Fatalf("the next operation has %v after %d, and not just the real report", shown, s.Floor())
 	}
-	knownbug.Always(t, "drill-keeps-unranked-reports", wrong)
 }
 
 func TestAFilesRowIsNotSavedAgainInTheNextOperation(t *testing.T) {

@@ -3,13 +3,11 @@ package store
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
-	"crest/internal/model/rules"
-	"crest/internal/step/tally"
+	"crest/internal/model/report"
 )
 
 // handOver ends a real operation. Its handover gets the hash of its cut.
@@ -25,26 +23,17 @@ func wrongIfShown(t *testing.T, s *Store, after, through uint64, what string) (w
 	return wrong
 }
 
-func TestACarriedCallVotesInNoLaterOperation(t *testing.T) {
-	s := logOf(t, "ana: placed")
-	handOver(t, s, operation.Handover{Counted: 1, Cut: 1, Sent: 1, Carried: []uint64{1}})
-	votes := func(window int) error {
-		r := rules.Default()
-		r.Settings.Window = window
-		cuts := tally.CutsOf(r, r.Settings.EpochOf(time.Now()), func(time.Time) uint64 { return s.Floor() })
-		return wrongIfShown(t, s, tally.Start(cuts), cuts.Cut, "is in the next operation's window")
-	}
-	must(t, votes(12))
-	knownbug.Always(t, "window-all-counts-carried-calls", votes(rules.WindowAll))
-}
-
-// The call has reached the hubs by hand, and no ranking has counted it. A site's own board lists the calls that its log shows.
-func TestACallThatWasClosedBeforeItWasSentStaysBehindAtItsSite(t *testing.T) {
+// The call has reached the hubs by hand, and no ranking has counted it.
+func TestAClosedCallThatNoRankingHasCountedGoesOnOnlyForItsVote(t *testing.T) {
 	s := logOf(t, "ana: placed")
 	saved, err := s.Get(1)
 	must(t, err)
-	handOver(t, s, operation.Handover{Closed: call.Stubs{{Origin: saved.Report.Origin.ID}}})
-	knownbug.Always(t, "site-shows-a-call-closed-unsent", wrongIfShown(t, s, 0, 1, "is a call of the next operation there"))
+	for _, h := range []operation.Handover{{Closed: call.Stubs{{Origin: saved.Report.Origin.ID}}}, {}} {
+		handOver(t, s, h)
+		if got, err := s.Get(1); err != nil || got.IsKept || !s.IsSettled(1) {
+			t.Fatalf("it is %+v, %v, and settled: %v", got, err, s.IsSettled(1))
+		}
+	}
 }
 
 func TestOneCarriedCallTooManyLeavesTheRestBehind(t *testing.T) {
@@ -62,4 +51,13 @@ func TestOneCarriedCallTooManyLeavesTheRestBehind(t *testing.T) {
 		t.Fatal("the call is not carried")
 	}
 	knownbug.Always(t, "many-carried-calls-keep-all", wrongIfShown(t, s, 1, 2, "goes on, although it was counted and is no call"))
+}
+
+func TestARetryOfACorrectionIsARepeatAfterItsTargetHasStayedBehind(t *testing.T) {
+	s := logOf(t, "ana: hello", "ana: hello again")
+	handOver(t, s, operation.Handover{Counted: 1, Cut: 1})
+	seq, isRepeat, err := s.Save(t.Context(), &report.Report{ID: "1", Reporter: "ana", Text: "hello again", Corrects: 1}, nil)
+	if seq != 2 || !isRepeat || err != nil {
+		t.Fatalf("the retry is report %d, repeated: %v, %v", seq, isRepeat, err)
+	}
 }

@@ -24,7 +24,7 @@ type share struct {
 	// Began is the last report that was saved before it began. The steps of the one before may have read that far.
 	Began uint64 `json:"began,omitempty"`
 	operation.Warning
-	// Kept are the earlier reports that it has too, for the sake of their calls.
+	// Kept are the earlier reports that it has too, for the sake of their calls. They count in none of its rankings.
 	Kept seqList `json:"kept,omitempty"`
 	// HasCalls means that it has any of an earlier operation's, among those or after the Floor.
 	HasCalls bool `json:"has_calls,omitempty"`
@@ -35,12 +35,17 @@ type share struct {
 	Overlooked seqList `json:"overlooked,omitempty"`
 	Recalled   seqList `json:"recalled,omitempty"`
 	Sent       uint64  `json:"sent,omitempty"`
+	// Settled are reports that it has only for their votes. Their calls were closed.
+	Settled seqList `json:"settled,omitempty"`
+	// Fetched are those of the Kept that it has taken from a drill afterwards. The hubs never had the Lacked among them.
+	Fetched   seqList `json:"fetched,omitempty"`
+	Lacked    seqList `json:"lacked,omitempty"`
+	LastFetch int64   `json:"last_fetch,omitempty"`
 }
 
-func (s share) has(seq uint64) bool {
-	_, kept := slices.BinarySearch(s.Kept, seq)
-	return kept || seq > s.Floor && !s.Counted.has(seq)
-}
+func (s share) has(seq uint64) bool { return s.keeps(seq) || seq > s.Floor && !s.Counted.has(seq) }
+
+func (s share) keeps(seq uint64) bool { return s.Kept.has(seq) }
 
 // next returns the first seq after one that the share may have.
 func (s share) next(after uint64) uint64 {
@@ -52,6 +57,15 @@ func (s share) next(after uint64) uint64 {
 
 // seqList rises. It is stored as its steps.
 type seqList []uint64
+
+func (l seqList) has(seq uint64) bool {
+	_, found := slices.BinarySearch(l, seq)
+	return found
+}
+
+func (l seqList) with(more []uint64) seqList {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l, more))))
+}
 
 func (l seqList) through(last uint64) seqList {
 	end, _ := slices.BinarySearch(l, last+1)
@@ -105,9 +119,9 @@ func (d division) scopeOf(id operation.ID) (s scope) {
 }
 
 // shows reports whether a record that is no void belongs to the scope. A copy of a report from an ended drill
-// does not, however late it has come. Only a copy is stored with its time.
+// does not, however late it has come, unless it is kept. Only a copy is stored with its time.
 func (s scope) shows(seq uint64, r record) bool {
-	if !s.has(seq) || len(s.known) == 0 {
+	if !s.has(seq) || len(s.known) == 0 || s.keeps(seq) {
 		return s.has(seq)
 	}
 	content, _, _ := decodeContent(r.content) // Whoever reads it meets any error.
@@ -130,6 +144,7 @@ func (d division) trimmed(keep uint64) division {
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
 		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
+		d.Shares[i].Fetched, d.Shares[i].Lacked, d.Shares[i].Settled = s.Fetched.through(keep), s.Lacked.through(keep), s.Settled.through(keep)
 	}
 	return d
 }
@@ -160,6 +175,9 @@ func (s *Store) Floor() uint64 { return s.scope().Floor }
 
 // IsOfAnEndedOperation reports whether the report with a seq belongs only to those.
 func (s *Store) IsOfAnEndedOperation(seq uint64) bool { return !s.scope().has(seq) }
+
+// IsSettled reports whether the report with a seq was a call that an ended operation has closed.
+func (s *Store) IsSettled(seq uint64) bool { return s.scope().Settled.has(seq) }
 
 // findShown is disk.find within the running operation, where a sender may use an id again.
 func (s *Store) findShown(key retryKey) (uint64, error) {

@@ -35,9 +35,7 @@ type plainDivision struct {
 	in       [][]operation.ID
 	// passedThrough has the operations that had a report, and ended without counting it.
 	passedThrough map[int][]operation.ID
-	// wasWarned means that the form said "exercise" for the last report, and has ever since.
-	wasWarned bool
-	isReal    []bool
+	isReal        []bool
 	// counted and sent are how far the hubs have got with the log.
 	counted, sent uint64
 }
@@ -75,7 +73,6 @@ func (m *plainDivision) save(*rapid.T) {
 		m.Fatalf("%q got the seq %d", text, seq)
 	}
 	m.isReal = append(m.isReal, !m.order.List.Running().Drill || !m.order.List[m.followed-1].Drill)
-	m.wasWarned = m.order.List[m.followed-1].Drill
 	m.texts, m.in = append(m.texts, text), append(m.in, []operation.ID{m.order.List.Running().ID})
 }
 
@@ -83,7 +80,7 @@ func (m *plainDivision) save(*rapid.T) {
 func (m *plainDivision) link(t *rapid.T) {
 	m.tick()
 	must(m, m.store.Follow(context.Background(), m.order, byFirstWord(m.order.List[m.followed-1].Drill)))
-	m.followed, m.wasWarned = len(m.order.List), m.wasWarned && m.order.List.Running().Drill
+	m.followed = len(m.order.List)
 	m.counted = rapid.Uint64Range(m.counted, m.store.Head()).Draw(t, "counted")
 	m.sent = rapid.Uint64Range(m.sent, m.store.Head()).Draw(t, "sent")
 }
@@ -101,7 +98,7 @@ func (m *plainDivision) begin(t *rapid.T) {
 		if isCarried {
 			h.Carried = append(h.Carried, seq)
 		}
-		if isOnlyACall := len(in) > 1; seq > m.counted && (!ended.Drill || !m.wasWarned) && !isOnlyACall {
+		if isOnlyACall := len(in) > 1; seq > m.counted && !isOnlyACall {
 			m.in[i], m.passedThrough[i] = []operation.ID{next.ID}, append(m.passedThrough[i], ended.ID)
 		} else if isCarried || isPlea && seq > m.sent {
 			m.in[i] = append(in, next.ID)

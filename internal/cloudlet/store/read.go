@@ -27,6 +27,8 @@ type Saved struct {
 	Waited time.Duration
 	// Hash is that of its record, if that was saved without an origin.
 	Hash uint64
+	// IsKept means that it is an earlier operation's, which the running one has only for the sake of a call. It casts no vote.
+	IsKept bool
 }
 
 // Identity names the report among its reporter's: by its id, or else by a hash of its origin.
@@ -63,6 +65,7 @@ func (s *Store) scanIn(scope scope, after, through uint64, fn func(Saved) error)
 			if err != nil {
 				return err
 			}
+			saved.IsKept = scope.keeps(after)
 			if err := fn(saved); err != nil {
 				return err
 			}

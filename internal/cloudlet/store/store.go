@@ -75,6 +75,8 @@ type Store struct {
 	// site and siteBefore are those of WithSite.
 	site       atomic.Pointer[report.Site]
 	siteBefore *report.Site
+	// following lets one Follow run at a time.
+	following sync.Mutex
 	// readsIn is that of InOperation.
 	readsIn *operation.ID
 	// openedInADrill is what the form says until the store is opened again.

@@ -118,6 +118,7 @@ func (c *Cache) readThrough(stop uint64) error {
 		if err := c.store.Scan(c.to, through, func(saved store.Saved) error { reports = append(reports, saved); return nil }); err != nil {
 			return err
 		}
+		reports = slices.DeleteFunc(reports, func(saved store.Saved) bool { return saved.IsKept })
 		votes := make([]tally.Vote, len(reports))
 		parallel.Each(len(reports), func(i int) {
 			if standing := c.reader.Standing(c.producer, &reports[i].Report); standing != nil {

@@ -18,7 +18,7 @@ import (
 type Operations interface {
 	List() []operation.Listed
 	Start(context.Context, *ledger.Ledger, operation.Request) (operation.Operation, error)
-	Purge(as *ledger.Ledger, o operation.Operation, by string) error
+	Purge(ctx context.Context, as *ledger.Ledger, o operation.Operation, by string) error
 	Read(id operation.ID, like Options, w http.ResponseWriter, r *http.Request) error
 }
 
@@ -68,7 +68,7 @@ func (s *server) purgeOperation(w http.ResponseWriter, r *http.Request) error {
 		return noSuchOperation(r.PathValue("name"))
 	}
 	act := s.act(r, asked.By, "")
-	if err := s.Operations.Purge(s.ledgerFor(r), o, act.By); err != nil {
+	if err := s.Operations.Purge(r.Context(), s.ledgerFor(r), o, act.By); err != nil {
 		return err
 	}
 	all := s.Operations.List()

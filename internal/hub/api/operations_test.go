@@ -21,7 +21,9 @@ func (madeUpOperations) Start(_ context.Context, _ *ledger.Ledger, r operation.R
 	return operation.Operation{ID: 1, Name: r.Name, By: r.By}, nil
 }
 
-func (madeUpOperations) Purge(*ledger.Ledger, operation.Operation, string) error { return nil }
+func (madeUpOperations) Purge(context.Context, *ledger.Ledger, operation.Operation, string) error {
+	return nil
+}
 
 func (madeUpOperations) Read(operation.ID, api.Options, http.ResponseWriter, *http.Request) error {
 	return ledger.ErrNoRecord

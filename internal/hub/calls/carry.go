@@ -25,6 +25,8 @@ type Choice struct {
 	ForADrill bool
 	// OnlyDoubtful keeps only the possible pleas.
 	OnlyDoubtful bool
+	// Counted gives, by cloudlet, the seq up to which rankings have counted every report. Later ones may go on for the sake of their votes.
+	Counted map[string]uint64
 }
 
 // Unfinished is what the next operation needs of this one's calls.
@@ -38,7 +40,8 @@ type Unfinished struct {
 	// Stubs are of the possible pleas that are still at each cloudlet, and Wanted has the keys of those that have been asked for.
 	Stubs  map[string]call.Stubs
 	Wanted []uint64
-	// Closed are as in a ledger.Beginning. Unsent gives, by their first cloudlets, the origins of those that have come only by another way.
+	// Closed are as in a ledger.Beginning. Unsent gives, by their first cloudlets, the origins of those that
+	// have come only by another way, or are not yet counted.
 	Closed []uint64
 	Unsent map[string]call.Stubs
 	// RealCallers are as in an operation.Handover.
@@ -57,6 +60,21 @@ type Unfinished struct {
 func (r *Register) Unfinished(ctx context.Context, choice Choice) (u Unfinished, _ error) {
 	err := r.viewWhole(ctx, func(x index) error { u = x.unfinished(choice); return nil })
 	return u, err
+}
+
+// RefusedAfter returns the entries after some whose decisions were refused, and how far the journal has come.
+func (r *Register) RefusedAfter(ctx context.Context, entries uint64) (refused []uint64, through uint64, _ error) {
+	err := r.viewWhole(ctx, func(x index) error {
+		refused, through = nil, x.storedHead().Entries
+		for stored := range x.scan(key(outcomesTable), key(outcomesTable, entries+1), false) {
+			var v verdict
+			if x.getJSON(stored.Key(), &v); v.Missed {
+				refused = append(refused, lastNumber(stored.Key()))
+			}
+		}
+		return nil
+	})
+	return refused, through, err
 }
 
 func (x index) unfinished(choice Choice) Unfinished {
@@ -83,7 +101,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 	holders := c.holders(u.Cursors)
 	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
-	c.listClosedUnsent(&u)
+	c.listClosedUnsent(&u, choice.Counted)
 	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true
 	return u
 }
@@ -188,7 +206,7 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 
 // listClosedUnsent notes the decided messages that are not taken, and that their cloudlets may yet send. It also notes
 // their IDs, and those that earlier operations have left so, since another log may come to the same seqs.
-func (c *cargo) listClosedUnsent(u *Unfinished) {
+func (c *cargo) listClosedUnsent(u *Unfinished, counted map[string]uint64) {
 	u.Unsent = map[string]call.Stubs{}
 	for stored := range c.scan(key(messagesTable), nil, false) {
 		m := &message{}
@@ -200,11 +218,11 @@ func (c *cargo) listClosedUnsent(u *Unfinished) {
 		if !wasSent || MayReadAgain(cursor) {
 			u.Closed = append(u.Closed, m.Key)
 		}
+		if through, isKnown := counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || isKnown && m.Seq > through) {
+			u.Unsent[m.Home()] = append(u.Unsent[m.Home()], call.Stub{Origin: m.Origin})
+		}
 		if wasSent {
 			continue
-		}
-		if !m.Origin.IsZero() {
-			u.Unsent[m.Home()] = append(u.Unsent[m.Home()], call.Stub{Origin: m.Origin})
 		}
 		for _, borne := range m.Bears {
 			u.ids.Taken = append(u.ids.Taken, hashOf(borne.ID))

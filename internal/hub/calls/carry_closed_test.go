@@ -59,3 +59,36 @@ func TestASwitchIsRefusedIfACallIsReopenedBehindIt(t *testing.T) {
 		t.Fatalf("after a decision on a call that goes along: %v", err)
 	}
 }
+
+// Two commanders give one call a boat at once, while the switch is worked out.
+func TestADecisionThatWasRefusedDuringASwitchDoesNotHoldAfterIt(t *testing.T) {
+	dir := t.TempDir()
+	d := openDesk(t, dir, t.TempDir())
+	d.deliver(d.from("ana", 0))
+	left := check(d.Unfinished(t.Context(), Choice{}))
+	boats := []*call.Decision{{Owner: new("Boat A")}, {Owner: new("Boat B")}}
+	for _, boat := range boats {
+		boat.ID, boat.By, boat.Seen, boat.Key = "C-p1-1", "lee", 1, keyOf(boat)
+		check(d.prepare(t.Context(), boat, noon, allowAny))
+	}
+	for _, boat := range boats {
+		must(d.commit(t.Context(), &call.Entry{At: noon, Decision: boat, Basis: left.Entries}))
+	}
+	next := operation.Operation{ID: operation.ID(noon.UnixMilli()), Name: "storm", By: "lee"}
+	b := ledger.Beginning{Operation: next, Calls: left.Journal(noon), CallsSeen: left.Entries}
+	if err := d.book.Begin(b); !errors.Is(err, ledger.ErrDecisionInDoubt) {
+		t.Fatalf("before the decisions are judged: %v", err)
+	}
+	var err error
+	b.Refused, b.Judged, err = d.RefusedAfter(t.Context(), left.Entries)
+	must(err)
+	if err := d.book.Begin(b); !errors.Is(err, ledger.ErrNextOperation) {
+		must(err)
+	}
+	d.stop()
+	d = openDesk(t, dir, t.TempDir())
+	defer d.stop()
+	if rows := d.rows(); len(rows) != 1 || rows[0].Owner != "Boat A" {
+		t.Errorf("the next operation has %+v", rows)
+	}
+}

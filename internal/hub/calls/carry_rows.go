@@ -81,6 +81,20 @@ func (r *Register) MarkReal(rows []Row, isReal func(producer string, c *call.Cal
 	})
 }
 
+// NamesRealRow reports whether a decision bears on a row that MarkReal would mark.
+func (r *Register) NamesRealRow(e *call.Effect, isReal func(producer string, c *call.Call) bool) (names bool, _ error) {
+	err := r.view(func(x index) error {
+		read, isTried := newReader(x, isReal), map[uint64]bool{}
+		for messageKey, mark := range scene.Marks(e) {
+			if found := x.rowWith(call.Ref{Key: messageKey, As: mark.As}); found != nil && !isTried[found.number()] {
+				names, isTried[found.number()] = names || read.hasRealSender(found), true
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
 // cargo gathers what goes along.
 type cargo struct {
 	*reader

@@ -96,6 +96,7 @@ func allowAny(index) error { return nil }
 // ruleOnce takes a decision that has its Key.
 func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time, allow permit) (Outcome, error) {
 	d.Site, d.Restored = r.Site, r.Restored()
+	basis := r.journal.CallEntries()
 	left, err := r.prepare(ctx, &d, at, allow)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
 		if err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
@@ -105,7 +106,7 @@ func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time, 
 	if errors.Is(err, errAhead) {
 		return Outcome{}, ErrMissed
 	} else if err == nil {
-		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
+		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d, Basis: basis})
 	}
 	if err != nil && !errors.Is(err, errRepeated) {
 		return Outcome{}, err

@@ -38,14 +38,21 @@ func (x index) denials() (all []Denial) {
 	return all
 }
 
-// LeftBehind is for a drill that has ended. It returns what the sender of a denial has written there.
-func (r *Register) LeftBehind(ctx context.Context, d Denial) (left []*call.Quote, _ error) {
+// Left is what the sender of a denial has written in a drill.
+type Left struct {
+	Quotes []*call.Quote
+	// Closed has the keys of the origins that stay there.
+	Closed []uint64
+}
+
+// LeftBehind is for a drill that has ended.
+func (r *Register) LeftBehind(ctx context.Context, d Denial) (left Left, _ error) {
 	err := r.viewWhole(ctx, func(x index) error { left = x.leftBehind(d); return nil })
 	return left, err
 }
 
 // leftBehind takes a closed message only if the denial may follow it up. That would have reopened its row.
-func (x index) leftBehind(d Denial) (left []*call.Quote) {
+func (x index) leftBehind(d Denial) (left Left) {
 	read, isTaken := newReader(x, nil), map[uint64]bool{}
 	for n := range x.sender(d.Sender).Full + 1 {
 		for _, p := range read.thread(threadOf(d.Sender, n)).Parts {
@@ -55,13 +62,16 @@ func (x index) leftBehind(d Denial) (left []*call.Quote) {
 			}
 			isRecent := func(k uint64) bool { return d.Received.Sub(read.message(k).Received) <= call.FollowFor }
 			if r := read.row(p.Row); r != nil && r.State() == call.Closed && !slices.ContainsFunc(keys, isRecent) {
+				for _, k := range keys {
+					left.Closed = append(left.Closed, call.KeyOf(read.message(k).Origin))
+				}
 				continue
 			}
 			for _, k := range keys {
 				if m := read.message(k); m.hasCome() && !isTaken[k] && call.SenderKey(m.Reporter) == d.Sender {
 					q := call.QuoteOf(m.Producer, m.Call)
 					q.Plight.Signs, q.DeniesDrill = q.Plight.Signs&^plight.NoDrill, false
-					left, isTaken[k] = append(left, q), true
+					left.Quotes, isTaken[k] = append(left.Quotes, q), true
 				}
 			}
 		}

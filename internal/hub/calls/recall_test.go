@@ -37,7 +37,7 @@ func TestALateDenialRecallsOnlyItsSendersMessagesAndOnlyOnce(t *testing.T) {
 			if len(denials) != 1 {
 				t.Fatalf("the denials are %+v", denials)
 			}
-			recalled := &call.Entry{Format: call.Format, Recalls: []uint64{word.Key}, Quotes: drill.leftBehind(denials[0])}
+			recalled := &call.Entry{Format: call.Format, Recalls: []uint64{word.Key}, Quotes: drill.leftBehind(denials[0]).Quotes}
 			for range 2 {
 				storm.take(recalled)
 				storm.take(delivered)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/health"
 	"crest/internal/model/homeward"
+	"crest/internal/model/operation"
 	"crest/internal/model/rules"
 )
 
@@ -87,7 +89,16 @@ func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 	if j.closed { // A request was under way as the desk ended.
 		return 0, calls.ErrBehind
 	}
-	e = homeward.WithoutEndedDrills(e, j.desk.Operations, func(cloudlet string) bool { return j.desk.Trunk == nil && cloudlet == j.desk.API.Hub })
+	if d := e.Decision; d != nil && !e.Again {
+		var err error
+		if d.OutlastsDrill, err = j.outlastsDrill(d); err != nil {
+			return 0, err
+		}
+	}
+	e = homeward.WithoutEndedDrills(e, j.desk.Operations, func(cloudlet string) bool {
+		follows, _ := j.desk.follows.Load(cloudlet)
+		return follows == true || j.desk.Trunk == nil && cloudlet == j.desk.API.Hub
+	})
 	if d := e.Decision; d != nil && !e.Again {
 		if err := j.keep(d); err != nil {
 			return 0, err
@@ -98,6 +109,14 @@ func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 	}
 	n, err := j.Ledger.AddCalls(e)
 	return j.shared + n, err
+}
+
+// outlastsDrill reports whether a new decision is on a real caller's row, in a drill or after one.
+func (j *journal) outlastsDrill(d *call.Decision) (bool, error) {
+	if isReal := j.desk.Ledger.RealInTheDrill(); isReal != nil {
+		return j.desk.Calls.NamesRealRow(&d.Effect, isReal)
+	}
+	return slices.ContainsFunc(j.desk.Operations, func(o operation.Operation) bool { return o.Drill }), nil
 }
 
 func (j *journal) keep(d *call.Decision) error {

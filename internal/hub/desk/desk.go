@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
+	"crest/internal/model/lifeline"
 	"crest/internal/model/operation"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
@@ -61,6 +63,8 @@ type Desk struct {
 	openedAt time.Time
 	// loaded is set once the calls are all that the node had, with its decisions on them.
 	loaded atomic.Bool
+	// follows says of each cloudlet whether it works in the running operation.
+	follows sync.Map
 }
 
 // Trunk is a hub's own calls.
@@ -131,8 +135,11 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	group.Go(func() error {
 		return links.Accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			photos.Connected(conn)
-			collector.Meet(ctx, conn.Peer(), asker)
-			postman.Meet(conn.Peer(), asker)
+			go func() {
+				d.tellOperations(ctx, conn, asker)
+				collector.Meet(ctx, conn.Peer(), asker)
+				postman.Meet(conn.Peer(), asker)
+			}()
 		})
 	})
 	group.Go(func() error { return votes.Run(ctx) })
@@ -151,6 +158,14 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	})
 	opened()
 	return group.Wait()
+}
+
+// tellOperations notes whether a cloudlet has left the ended drills by itself. One that has not learns which of its reports were played.
+func (d *Desk) tellOperations(ctx context.Context, conn *link.Conn, asker *dispatch.Asker) {
+	if !conn.Foreign() {
+		reply, err := lifeline.Ask[operation.Reply](ctx, asker, dispatch.Operations, operation.Order{List: d.Operations.WithoutAuthors()})
+		d.follows.Store(conn.Peer(), err == nil && reply.Running >= d.Operations.Running().ID)
+	}
 }
 
 // noteEvents puts each event that is ranked under a provisional ID in the outbox, so that the hubs can say where it leads.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"os"
 
+	"crest/internal/model/call"
+	"crest/internal/model/operation"
 	"crest/internal/model/rules"
 	"crest/internal/step"
 )
@@ -14,8 +16,11 @@ type Seed struct {
 	Rules *rules.Rules
 	State *step.State
 	Fleet []Member
-	// Of, unless nil, is the ledger whose hidden photos stay hidden.
+	// Of, unless nil, is the ledger whose hidden photos stay hidden, and that tells real callers from actors.
 	Of *Ledger
+	// Operations, and the Warnings of some cloudlets, do that at a node without a ledger.
+	Operations operation.List
+	Warnings   map[string]operation.Warning
 }
 
 // Branch starts a ledger of provisional rankings in dir, in place of whatever is there. Its seed is
@@ -37,7 +42,11 @@ func Branch(dir string, seed Seed) (*Ledger, error) {
 	m.editions, m.members = []*edition{newEdition(seed.Rules, 0, nil)}, seed.Fleet
 	fleet := m.listFleet()
 	m.fleet = func() []Member { return fleet }
+	m.operations.realAtBranch = seed.isReal
 	if seed.Of != nil {
+		if isReal := seed.Of.RealInTheDrill(); isReal != nil {
+			m.operations.realAtBranch = isReal
+		}
 		trunk := seed.Of.view()
 		for _, hiding := range trunk.hidings {
 			m.absorbHiding(hiding)
@@ -45,6 +54,12 @@ func Branch(dir string, seed Seed) (*Ledger, error) {
 		m.hiddenShots = trunk.hiddenShots
 	}
 	return l, nil
+}
+
+func (seed Seed) isReal(producer string, c *call.Call) bool {
+	m, drill := operation.OfCall(producer, c), seed.Operations.Running()
+	warning, isKnown := seed.Warnings[producer]
+	return m.NoDrill || drill.ID != 0 && (isKnown && warning.Missed(c.Seq) || seed.Operations.WasRealBefore(drill.ID, m))
 }
 
 // markBranch has a branch's rankings say what they are, and its first step what it starts from.

@@ -1,10 +1,9 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/operation"
@@ -19,12 +18,11 @@ func TestASitesOwnBoardMarksAPleaFromBeforeTheDrillAsReal(t *testing.T) {
 		t.Fatal("the hubs take it for an actor's")
 	}
 	r, _ := l.NewestRules()
-	site, err := ledger.Branch(t.TempDir(), ledger.Seed{Rules: r, State: step.Start()})
+	site, err := ledger.Branch(t.TempDir(), ledger.Seed{Rules: r, State: step.Start(), Operations: l.Operations()})
 	orFail(t, err)
 	defer site.Close()
-	var wrong error
-	if !site.RealInTheDrill()("p0", plea) {
-		wrong = fmt.Errorf("the site takes %q for an actor's", plea.Text)
+	played := *plea
+	if played.Received = drill.ID.Time().Add(time.Minute); !site.RealInTheDrill()("p0", plea) || site.RealInTheDrill()("p0", &played) {
+		t.Fatal("the site does not tell the plea from an actor's")
 	}
-	knownbug.Always(t, "site-marks-few-real-calls", wrong)
 }

@@ -24,6 +24,8 @@ var (
 	ErrNextOperation = fmt.Errorf("%w: the hubs are starting a new operation; try again in a moment", ErrUnavailable)
 	// ErrCallsCame refuses a drill that would take the place of calls which nobody has looked at, or a switch that would leave a new decision behind.
 	ErrCallsCame = fmt.Errorf("%w: calls have come meanwhile", ErrStale)
+	// ErrDecisionInDoubt refuses a switch that cannot tell whether a new decision holds.
+	ErrDecisionInDoubt = fmt.Errorf("%w, and decisions too", ErrCallsCame)
 
 	// ErrNoRecord is the error for opening an operation that is gone.
 	ErrNoRecord = errors.New("the hubs have no record of that operation")
@@ -39,6 +41,9 @@ type Beginning struct {
 	// Calls are the first entries of its journal. They were worked out from so many entries of the last.
 	Calls     []*call.Entry `json:"calls,omitempty"`
 	CallsSeen uint64        `json:"calls_seen,omitempty"`
+	// Refused are the entries after those, up to Judged, whose decisions do not hold.
+	Refused []uint64 `json:"refused,omitempty"`
+	Judged  uint64   `json:"judged,omitempty"`
 	// Closed has the keys, rising, of closed messages that their cloudlets have yet to send. No later operation takes them.
 	Closed []uint64 `json:"closed,omitempty"`
 	// RealCallers are as in a Handover, and are kept once for all.
@@ -76,10 +81,11 @@ type formerRules struct {
 	Places []rules.Ruling `json:"places,omitempty"`
 }
 
-// operationsFact records a purge, or how far some nodes have come.
+// operationsFact records a purge, a fetch from a drill, or how far some nodes have come.
 type operationsFact struct {
 	Purged   operation.List                `json:"purged,omitempty"`
 	Progress map[string]operation.Progress `json:"progress,omitempty"`
+	Fetch    *operation.Fetch              `json:"fetch,omitempty"`
 }
 
 type operationMemory struct {
@@ -92,6 +98,9 @@ type operationMemory struct {
 	began []keptFact[*beganFact]
 	// progress is replaced, never changed.
 	progress map[string]operation.Progress
+	fetches  []operation.Fetch
+	// realAtBranch is RealInTheDrill for a branch, which knows no operation itself.
+	realAtBranch func(producer string, c *call.Call) bool
 }
 
 // last returns the fact that began the operation which is held, and a zero one for the first.
@@ -169,7 +178,30 @@ func (l *Ledger) OrderFor(cloudlet string) operation.Order {
 			order.Handovers[began.Fact.Operations.Running().ID] = handover
 		}
 	}
+	order.Fetches = l.FetchesFor(cloudlet)
 	return order
+}
+
+// FetchesFor returns those that a cloudlet is not known to have carried out.
+func (l *Ledger) FetchesFor(cloudlet string) (owed []operation.Fetch) {
+	o := l.view().operations
+	progress := o.progress[operation.CloudletNode(cloudlet)]
+	for _, f := range o.fetches {
+		if progress.Lacks(f) {
+			owed = append(owed, f)
+		}
+	}
+	return owed
+}
+
+// Fetches returns all that have been ordered.
+func (l *Ledger) Fetches() []operation.Fetch { return l.view().operations.fetches }
+
+// Fetch has the cloudlets take a sender's reports from a drill into the running operation. Asking again changes nothing.
+func (l *Ledger) Fetch(f operation.Fetch, at time.Time) error {
+	f.Number = at.UnixMilli()
+	_, err := l.submit(command{Operations: &operationsFact{Fetch: &f}})
+	return err
 }
 
 // Begin carries out a Beginning. Afterwards the ledger has failed with ErrNextOperation, at every hub.
@@ -195,6 +227,9 @@ func (l *Ledger) NoteProgress(byNode map[string]operation.Progress) error {
 func (l *Ledger) Progress() map[string]operation.Progress { return l.view().operations.progress }
 
 func (m *memory) decideOperations(f *operationsFact) (effect, error) {
+	if f.Fetch != nil {
+		return m.operations.decideFetch(*f.Fetch), nil
+	}
 	for _, o := range f.Purged {
 		if _, known := m.operations.list.Index(o.ID); !known || o.ID >= m.operations.held {
 			return effect{}, &Conflict{"only an operation that has ended can be purged; start the next one first"}
@@ -206,7 +241,20 @@ func (m *memory) decideOperations(f *operationsFact) (effect, error) {
 	return effect{fact: fact{Operations: f}, repeated: f.Progress == nil && m.operations.list.Covers(f.Purged)}, nil
 }
 
+func (o operationMemory) decideFetch(f operation.Fetch) effect {
+	f.Into = o.held
+	isKnown := false
+	for _, was := range o.fetches {
+		f.Number = max(f.Number, was.Number+1)
+		isKnown = isKnown || was.Into == f.Into && was.From == f.From && was.Sender == f.Sender && !f.Since.Before(was.Since)
+	}
+	return effect{fact: fact{Operations: &operationsFact{Fetch: &f}}, repeated: isKnown}
+}
+
 func (o *operationMemory) absorb(f *operationsFact) {
+	if f.Fetch != nil {
+		o.fetches = append(slices.Clip(o.fetches), *f.Fetch)
+	}
 	if o.list = o.list.Join(f.Purged); f.Progress != nil {
 		progress := map[string]operation.Progress{}
 		maps.Copy(progress, o.progress)
@@ -245,8 +293,12 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 	firstEpoch := m.newest().rules.Settings.EpochOf(next.ID.Time())
 	for id, mark := range m.marks {
 		mark.LastStep, mark.RemembersFrom, mark.Former = 0, 0, nil
-		if ended.Drill || f.AfterRestore { // What a real operation has not counted goes to the next.
-			mark.Gaps = slices.DeleteFunc(slices.Clone(mark.Gaps), func(g ranking.Gap) bool { return g.Epoch < firstEpoch })
+		if ended.Drill || f.AfterRestore { // The real reports that it has not counted go to the next.
+			mayBeReal := func(g ranking.Gap) bool {
+				progress := m.operations.progress[operation.CloudletNode(id)]
+				return !f.AfterRestore && !b.isOfAnEarlierRelease() && (progress.Running < ended.ID || g.After < progress.LastMissed())
+			}
+			mark.Gaps = slices.DeleteFunc(slices.Clone(mark.Gaps), func(g ranking.Gap) bool { return g.Epoch < firstEpoch && !mayBeReal(g) })
 		}
 		e.marks[id] = mark
 	}
@@ -301,6 +353,9 @@ func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
 	o, drill := view.operations, view.heldOperation()
 	if !drill.Drill {
 		return nil
+	}
+	if o.realAtBranch != nil {
+		return o.realAtBranch
 	}
 	return func(producer string, c *call.Call) bool {
 		m := operation.OfCall(producer, c)

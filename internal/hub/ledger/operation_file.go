@@ -36,11 +36,11 @@ func (l *Ledger) lockFor(c command) (unlock func()) {
 
 // endOperation is apply for a Beginning.
 func (l *Ledger) endOperation(b *Beginning, e effect, index uint64) error {
-	if leaves, err := l.leavesADecisionBehind(b); err != nil {
-		l.fail(err)
+	if err := l.checkLateDecisions(b); err != nil {
+		if !errors.Is(err, ErrCallsCame) {
+			l.fail(err)
+		}
 		return err
-	} else if leaves {
-		return ErrCallsCame
 	}
 	next := l.disk.successor()
 	defer next.discard()
@@ -191,7 +191,9 @@ func (l *Ledger) firstCalls(b *Beginning, f *beganFact) (entries []*call.Entry, 
 		if err != nil {
 			return nil, err
 		}
-		entry.Again, entries = true, append(entries, entry)
+		if !slices.Contains(b.Refused, n) {
+			entry.Again, entries = true, append(entries, entry)
+		}
 	}
 	for i, entry := range entries {
 		stamped := *entry
@@ -201,11 +203,12 @@ func (l *Ledger) firstCalls(b *Beginning, f *beganFact) (entries []*call.Entry, 
 	return entries, nil
 }
 
-// leavesADecisionBehind reports whether one has come, while a Beginning was on its way, that firstCalls cannot take along with its call.
+// checkLateDecisions gives ErrCallsCame if one has come, while a Beginning was on its way, that firstCalls cannot take along with its call.
 // After a real operation, that is one which reopens a call that stays behind. After a drill, it is any on a call that goes along.
-func (l *Ledger) leavesADecisionBehind(b *Beginning) (bool, error) {
+// The next index cannot judge a decision again, so neither may one go along that this one may yet refuse.
+func (l *Ledger) checkLateDecisions(b *Beginning) error {
 	if b.isOfAnEarlierRelease() || l.mem.operations.list.Running().ID != l.mem.operations.held {
-		return false, nil
+		return nil
 	}
 	goesAlong, wasDrill := map[uint64]bool{}, l.mem.heldOperation().Drill
 	for _, entry := range b.Calls {
@@ -216,7 +219,13 @@ func (l *Ledger) leavesADecisionBehind(b *Beginning) (bool, error) {
 	for n := b.CallsSeen + 1; n <= l.mem.callEntries; n++ {
 		entry, err := l.CallEntry(n)
 		if err != nil {
-			return false, err
+			return err
+		}
+		if slices.Contains(b.Refused, n) {
+			continue
+		}
+		if d := entry.Decision; d != nil && d.Notice == nil && !entry.Again && !wasDrill && n > b.Judged && n > entry.Basis+1 {
+			return ErrDecisionInDoubt
 		}
 		for messageKey := range entry.MessageKeys {
 			goesAlong[messageKey] = goesAlong[messageKey] || !wasDrill
@@ -226,11 +235,11 @@ func (l *Ledger) leavesADecisionBehind(b *Beginning) (bool, error) {
 				return wasDrill && goesAlong[ref.Key] || !wasDrill && !goesAlong[ref.Key] && cover.State != call.Closed
 			}
 			if slices.ContainsFunc(cover.Seen, isLost) {
-				return true, nil
+				return ErrCallsCame
 			}
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // volumesOf returns the stretch of the volumes that holds an ended operation. It is empty if a restore has lost that operation.

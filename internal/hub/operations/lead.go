@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,7 +107,8 @@ func (l *Lead) awaitNote(v *visit) {
 func (l *Lead) isDone(cloudlet string) bool {
 	list, progress := l.ledger.Operations(), l.ledger.Progress()
 	mirrorMatters := len(list.Purged()) > 0 && l.ledger.Marks()[cloudlet].Mirrored
-	return progress[operation.CloudletNode(cloudlet)].Covers(list) && (!mirrorMatters || progress[mirrorNode(cloudlet)].Covers(list))
+	hasFollowed := progress[operation.CloudletNode(cloudlet)].Covers(list) && len(l.ledger.FetchesFor(cloudlet)) == 0
+	return hasFollowed && (!mirrorMatters || progress[mirrorNode(cloudlet)].Covers(list))
 }
 
 // ask gives a cloudlet its order until it has done all of it, or the link ends. It calls follows, unless that is nil, at the first answer.
@@ -131,7 +133,8 @@ func (l *Lead) ask(v *visit, follows func()) {
 				follows()
 				follows = nil
 			}
-			if list := l.ledger.Operations(); reply.Covers(list) && (reply.Mirror == nil || reply.Mirror.Covers(list)) {
+			list, hasFetched := l.ledger.Operations(), !slices.ContainsFunc(l.ledger.Fetches(), reply.Lacks)
+			if hasFetched && reply.Covers(list) && (reply.Mirror == nil || reply.Mirror.Covers(list)) {
 				return
 			}
 		}
@@ -157,7 +160,7 @@ func (l *Lead) note(cloudlet string, reply operation.Reply) {
 	}
 }
 
-// Run tells the cloudlets of each purge, and commits their answers, until ctx ends.
+// Run tells the cloudlets of each purge and each fetch, and commits their answers, until ctx ends.
 func (l *Lead) Run(ctx context.Context) {
 	if l.ledger.Operation().ID == 0 {
 		return
@@ -167,8 +170,8 @@ func (l *Lead) Run(ctx context.Context) {
 	noting.Go(func() { l.commitAnswers(ctx) })
 	for told := 0; ctx.Err() == nil; {
 		changed := l.ledger.Changed()
-		if purged := len(l.ledger.Operations().Purged()); purged > told {
-			told = purged
+		if news := len(l.ledger.Operations().Purged()) + len(l.ledger.Fetches()); news > told {
+			told = news
 			for _, found := range l.links.Range {
 				if v := found.(*visit); v.follows.Load() && !l.isDone(v.conn.Peer()) {
 					go l.ask(v, nil)

@@ -64,7 +64,7 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
-	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill})
+	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill, Counted: s.counted()})
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {
@@ -90,6 +90,18 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 		return left, &ledger.Conflict{Reason: fmt.Sprintf(reason, someOf(changed))}
 	}
 	return left, nil
+}
+
+// counted is as in a calls.Choice.
+func (s *Service) counted() map[string]uint64 {
+	all, marks := map[string]uint64{}, s.Ledger.Marks()
+	for _, m := range s.Ledger.Fleet() {
+		all[m.ID] = marks[m.ID].Cut
+		for _, gap := range marks[m.ID].Gaps {
+			all[m.ID] = min(all[m.ID], gap.After)
+		}
+	}
+	return all
 }
 
 // keepOnlyRealStubs leaves out those of a drill. A stub has no time, and its counter is no higher than its seq.

@@ -3,6 +3,7 @@ package operations
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -15,7 +16,8 @@ import (
 )
 
 // Someone pleads at p1 in a drill, and their "this is not a drill" waits at p2 until the drill has ended. The switch has then taken them
-// for an actor. So the leader looks up each such sender in the ended drill, and adds their messages to the running operation.
+// for an actor. So the leader looks up each such sender in the ended drill, adds their messages to the running operation,
+// and has each cloudlet do the same with its own.
 
 const (
 	// recallDir is like openDir.
@@ -50,7 +52,31 @@ func (s *Service) Recall(ctx context.Context) {
 }
 
 func (s *Service) canRecallFrom(o operation.Operation) bool {
-	return o.Drill && !o.IsPurged() && o.ID < s.Ledger.Operation().ID
+	return o.Drill && o.ID < s.Ledger.Operation().ID
+}
+
+// drillsOf returns those from which a denial fetches its sender's messages. A cloudlet may still have some of one that is purged.
+func (s *Service) drillsOf(d calls.Denial) []operation.Operation {
+	return slices.DeleteFunc(s.Ledger.Operations().DrillsAt(d.Received), func(o operation.Operation) bool { return !s.canRecallFrom(o) })
+}
+
+// awaitRecall returns once no denial that the hubs have needs a drill any more.
+func (s *Service) awaitRecall(ctx context.Context, drill operation.Operation) error {
+	ctx, cancel := context.WithTimeout(ctx, rollPatience)
+	defer cancel()
+	needsIt := func(d calls.Denial) bool {
+		return slices.ContainsFunc(s.drillsOf(d), func(o operation.Operation) bool { return o.ID == drill.ID })
+	}
+	for s.canRecallFrom(drill) && !drill.IsPurged() {
+		failure := s.Calls.CatchUp(ctx, calls.Patience)
+		if denials, _, err := s.Calls.Denials(); errors.Join(err, failure) == nil && !slices.ContainsFunc(denials, needsIt) {
+			break
+		}
+		if !sleep.For(ctx, firstPause) {
+			return fmt.Errorf("%w: the hubs are still looking for real callers in that drill; try again in a minute", ledger.ErrUnavailable)
+		}
+	}
+	return nil
 }
 
 // recall commits one entry for each denial of an ended drill. One that is committed twice changes nothing.
@@ -62,7 +88,7 @@ func (s *Service) recall(ctx context.Context, denials []calls.Denial) error {
 		}
 	}()
 	for _, d := range denials {
-		drills := slices.DeleteFunc(s.Ledger.Operations().DrillsAt(d.Received), func(o operation.Operation) bool { return !s.canRecallFrom(o) })
+		drills := s.drillsOf(d)
 		if len(drills) == 0 {
 			continue
 		}
@@ -72,7 +98,14 @@ func (s *Service) recall(ctx context.Context, denials []calls.Denial) error {
 			if err != nil && !errors.Is(err, ledger.ErrNoRecord) {
 				return err
 			}
-			e.Quotes = append(e.Quotes, left...)
+			fetch := operation.Fetch{From: drill.ID, Sender: d.Sender, Since: d.Received.Add(-call.FollowFor).UTC(), Closed: left.Closed}
+			for _, q := range left.Quotes {
+				fetch.Had = append(fetch.Had, call.KeyOf(q.Origin))
+			}
+			if err := s.Ledger.Fetch(fetch, s.Clock.Now()); err != nil {
+				return err
+			}
+			e.Quotes = append(e.Quotes, left.Quotes...)
 		}
 		e.At = s.Clock.Now().UTC()
 		if _, err := s.Ledger.AddCalls(e); err != nil {
@@ -83,18 +116,18 @@ func (s *Service) recall(ctx context.Context, denials []calls.Denial) error {
 }
 
 // leftIn adds the drill to those that are open, and waits until its calls are sorted.
-func (s *Service) leftIn(ctx context.Context, drill operation.ID, open map[operation.ID]*reopened, d calls.Denial) ([]*call.Quote, error) {
+func (s *Service) leftIn(ctx context.Context, drill operation.ID, open map[operation.ID]*reopened, d calls.Denial) (calls.Left, error) {
 	if open[drill] == nil {
 		o, err := s.openCalls(drill, recallDir)
 		if err != nil {
-			return nil, err
+			return calls.Left{}, err
 		}
 		open[drill] = o
 	}
 	for {
 		left, err := open[drill].register.LeftBehind(ctx, d)
 		if now, _ := s.Ledger.Operations().Index(drill); s.Ledger.Operations()[now].IsPurged() {
-			return nil, nil
+			return calls.Left{}, nil
 		}
 		if !errors.Is(err, calls.ErrBehind) || !sleep.For(ctx, firstPause) {
 			return left, err

@@ -138,7 +138,14 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 	}
 	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
 	b := s.beginning(left, r, s.Clock.Now())
-	return b.Operation, as.Begin(b)
+	for try := 1; ; try++ { // Few decisions are in doubt, and asking again about those is cheap.
+		if b.Refused, b.Judged, err = s.Calls.RefusedAfter(ctx, b.CallsSeen); err != nil {
+			return ended, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+		}
+		if err = as.Begin(b); !errors.Is(err, ledger.ErrDecisionInDoubt) || try == mostTries {
+			return b.Operation, err
+		}
+	}
 }
 
 func (s *Service) beginning(left calls.Unfinished, r operation.Request, now time.Time) ledger.Beginning {

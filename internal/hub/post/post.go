@@ -31,6 +31,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/homeward"
+	"crest/internal/model/operation"
 	"crest/internal/photo/hidden"
 )
 
@@ -147,6 +148,7 @@ func (p *post) work(ctx context.Context) (err error) {
 	head := p.site.Log.Head()
 	d.HasOwnCalls = func() bool { return p.site.HasSentOwnCalls(head) }
 	d.Seed = ledger.Seed{Rules: known.rules, State: known.start(p.dir, clock.Now(), p.site.Outbox.Events()), Fleet: p.fleet(self, known)}
+	d.Seed.Operations, d.Seed.Warnings = d.Operations, map[string]operation.Warning{cfg.ID: p.site.Log.Progress().Warning}
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

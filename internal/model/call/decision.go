@@ -85,6 +85,8 @@ type Effect struct {
 	Site   string   `json:"site,omitempty"`
 	Saw    []uint64 `json:"saw,omitempty"`
 	Covers []Cover  `json:"covers,omitempty"`
+	// OutlastsDrill, if it has a Site, means that one of its messages is known to be no part of a drill, whatever its Head seems to be.
+	OutlastsDrill bool `json:"outlasts_drill,omitempty"`
 	// Undoes, unless 0, is the Key of the decision that it takes back.
 	Undoes uint64 `json:"undoes,omitempty"`
 	// Head, if it has a Site, is the message that headed its row. The hubs may never get that by itself: its

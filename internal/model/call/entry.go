@@ -59,6 +59,8 @@ type Entry struct {
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`
 	Decision *Decision      `json:"decision,omitempty"`
+	// Basis counts the entries that the Decision was worked out from. Only a later one can have it refused.
+	Basis uint64 `json:"basis,omitempty"`
 	// Again means that the Decision was made in another history, so the versions that it names are not checked.
 	Again bool `json:"again,omitempty"`
 	// Warrant is that of the Decision's request. The ledger checks it, and does not store it.

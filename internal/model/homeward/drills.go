@@ -12,6 +12,9 @@ import (
 
 // isOfAnEndedDrill goes by the call that a decision quotes, and without one by when it was made.
 func isOfAnEndedDrill(d *call.Decision, operations operation.List) bool {
+	if d.OutlastsDrill {
+		return false
+	}
 	if d.Head != nil {
 		return isPlayed(d.Head.Producer, &d.Head.Call, operations)
 	}
@@ -33,7 +36,8 @@ func withoutEndedHead(d *call.Decision, operations operation.List) *call.Decisio
 	switch operations.FateOf(operation.OfCall(d.Head.Producer, &d.Head.Call)) {
 	case operation.Played:
 		for _, c := range d.Covers {
-			if c.Seen = slices.DeleteFunc(slices.Clone(c.Seen), func(ref call.Ref) bool { return ref.Key == d.Head.Key }); len(c.Seen) > 0 {
+			c.Seen = slices.DeleteFunc(slices.Clone(c.Seen), func(ref call.Ref) bool { return ref.Key == d.Head.Key && !d.OutlastsDrill })
+			if len(c.Seen) > 0 {
 				bare.Covers = append(bare.Covers, c)
 			}
 		}
@@ -69,6 +73,20 @@ func SieveFor(operations operation.List, firstEpoch int64) Sieve {
 			return it, it.Event.Epoch >= firstEpoch
 		}
 		return it, true
+	}
+}
+
+// Sparing also keeps each decision that names a message which goes on.
+func (sieve Sieve) Sparing(goesOn func(key uint64) bool) Sieve {
+	namesOne := func(c call.Cover) bool {
+		return slices.ContainsFunc(c.Seen, func(ref call.Ref) bool { return goesOn(ref.Key) })
+	}
+	return func(it Item) (Item, bool) {
+		if d := it.Decision; d != nil && slices.ContainsFunc(d.Covers, namesOne) {
+			spared := *d
+			spared.OutlastsDrill, it.Decision = true, &spared
+		}
+		return sieve(it)
 	}
 }
 

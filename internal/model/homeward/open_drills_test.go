@@ -18,22 +18,27 @@ var (
 
 func TestASitesDecisionOnAnActorAndAVictimOutlastsTheDrill(t *testing.T) {
 	actor, victim := call.Call{Seq: 1, Key: 1, Received: inTheDrill}, call.Call{Seq: 2, Key: 2, Received: inTheDrill, Plight: plight.Plight{Signs: plight.NoDrill}}
-	outlasts := func(first call.Call) bool {
+	outlasts := func(first call.Call, goesOn uint64) bool {
 		d := &call.Decision{Effect: call.Effect{Key: 9, At: inTheDrill, Site: "p1"}}
 		d.Head = call.QuoteOf("p1", first)
 		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: actor.Key})
 		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: victim.Key})
-		_, isKept := SieveFor(drillAndStorm, 0)(Item{Decision: d})
-		return isKept
+		it, isKept := SieveFor(drillAndStorm, 0).Sparing(func(key uint64) bool { return key == goesOn })(Item{Decision: d})
+		atTheHubs := WithoutEndedDrills(&call.Entry{Decision: it.Decision}, drillAndStorm, func(string) bool { return true }).Decision
+		if isKept && atTheHubs != nil && atTheHubs.Head != nil && atTheHubs.Head.Key == actor.Key {
+			t.Error("it brings the actor's call along")
+		}
+		return isKept && atTheHubs != nil
 	}
-	if !outlasts(victim) {
+	if !outlasts(victim, 0) {
 		t.Fatal("it is dropped although it quotes the victim")
 	}
-	var wrong error
-	if !outlasts(actor) {
-		wrong = errors.New("the victim's row loses its team")
+	if !outlasts(actor, victim.Key) {
+		t.Fatal("the victim's row loses its team")
 	}
-	knownbug.Always(t, "drill-drops-a-mixed-decision", wrong)
+	if outlasts(actor, 0) {
+		t.Fatal("it outlasts the drill although none of its messages does")
+	}
 }
 
 func TestAnActorsCallThatIsHeldForTheMirrorEndsWithTheDrill(t *testing.T) {

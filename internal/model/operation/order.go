@@ -13,6 +13,22 @@ type Order struct {
 	List List `json:"list"`
 	// Handovers go by the operation that each begins. A restore replaces one by what its backup says, or loses it.
 	Handovers map[ID]Handover `json:"handovers,omitempty"`
+	// Fetches are those that it is not known to have carried out.
+	Fetches []Fetch `json:"fetches,omitempty"`
+}
+
+// Fetch takes one sender's reports from an ended drill into a later operation, since they have said that it is no drill.
+type Fetch struct {
+	// Number rises, also across a restore.
+	Number int64 `json:"number"`
+	From   ID    `json:"from"`
+	Into   ID    `json:"into"`
+	// Sender is a call.SenderKey. Their pleas go along, and all that they have written from Since on.
+	Sender uint64    `json:"sender"`
+	Since  time.Time `json:"since"`
+	// Had has the keys of the origins that the hubs have fetched from their own record, and Closed of those that stay in the drill.
+	Had    []uint64 `json:"had,omitempty"`
+	Closed []uint64 `json:"closed,omitempty"`
 }
 
 // HadSent reports whether a call of the order's cloudlet had reached the hubs in an operation that has ended. It was then carried over, or closed.
@@ -53,7 +69,7 @@ type Handover struct {
 	RealCallers []uint64 `json:"real_callers,omitempty"`
 	// Unfetched gives the origins of the possible pleas that go on too, and whose texts the hubs lack.
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
-	// Closed gives those of its messages that have reached the hubs by another way, and were closed.
+	// Closed gives those of its messages that were closed, and that it has yet to send, or to have counted.
 	Closed call.Stubs `json:"closed,omitempty"`
 }
 
@@ -85,6 +101,8 @@ type Progress struct {
 	Warning
 	// Recalled has the seqs, rising, of the closed calls that it sends again, since their senders have written since.
 	Recalled []uint64 `json:"recalled,omitempty"`
+	// LastFetch is the Number of the last that it has carried out in the running operation.
+	LastFetch int64 `json:"last_fetch,omitempty"`
 	// Erased are the purged operations of which it holds nothing.
 	Erased []ID `json:"erased,omitempty"`
 }
@@ -97,9 +115,14 @@ func (p Progress) Covers(l List) bool {
 	return p.Running >= l.Running().ID && !slices.ContainsFunc(l.Purged(), func(id ID) bool { return !slices.Contains(p.Erased, id) })
 }
 
+// Lacks reports whether the node has yet to carry out a Fetch. It can do so only as it works in that operation, or passes through it.
+func (p Progress) Lacks(f Fetch) bool {
+	return p.Running < f.Into || p.Running == f.Into && p.LastFetch < f.Number
+}
+
 // Equal reports whether two say the same.
 func (p Progress) Equal(other Progress) bool {
-	return p.Running == other.Running && p.Unwarned == other.Unwarned && slices.Equal(p.Relapses, other.Relapses) &&
+	return p.Running == other.Running && p.Unwarned == other.Unwarned && p.LastFetch == other.LastFetch && slices.Equal(p.Relapses, other.Relapses) &&
 		slices.Equal(p.Recalled, other.Recalled) && slices.Equal(p.Erased, other.Erased)
 }
 
