@@ -154,7 +154,8 @@ type session struct {
 
 // New returns the alarm of a log.
 func New(o Options) *Alarm {
-	a, longRuns := &Alarm{Options: o, reports: o.Log, clock: o.Log.Now, stirred: make(chan struct{}, 1)}, int(o.Uplink.BudgetBytes/longRunShare)
+	a, longRuns := &Alarm{Options: o, clock: o.Log.Now, stirred: make(chan struct{}, 1)}, int(o.Uplink.BudgetBytes/longRunShare)
+	a.reports = withEndedWords{o.Log, a.reader}
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(longRuns)/o.Rules().Settings.Epoch().Seconds()), longRuns)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]called{}, map[uint64]span{}, map[uint64]time.Time{}

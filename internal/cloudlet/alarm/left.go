@@ -26,7 +26,7 @@ type departures struct {
 // HasLeft reports whether the hubs have confirmed a call, by its seq. A cursor that has passed it is no proof, since
 // other rules may have read it as none. So one that this link has not queued is read again, which does no harm.
 func (a *Alarm) HasLeft(seq uint64) bool {
-	if a.Log.IsSettled(seq) || a.Log.WasQuoted(seq) {
+	if a.needsNoSending(seq) {
 		return true
 	}
 	if left := a.departures.watch(seq); left || seq == 0 {

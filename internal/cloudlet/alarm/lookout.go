@@ -113,7 +113,7 @@ func (a *Alarm) lookBack(s *session, unread *stretch) bool {
 // sendAhead puts a report in line if it is a grave call that the scan has yet to reach.
 // A correction is one if it is graver than any call that it corrects, as the yes to the question on danger is.
 func (a *Alarm) sendAhead(s *session, saved store.Saved) {
-	if !isMessage(&saved) || saved.Report.Replaced || s.isFromBeforeCalls(&saved) {
+	if !isMessage(&saved) || saved.Report.Replaced || s.isFromBeforeCalls(&saved) || a.needsNoSending(saved.Seq) {
 		return
 	}
 	r := a.reader()

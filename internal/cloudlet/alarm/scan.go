@@ -148,7 +148,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if got.Danger {
 		a.noteCall(r, got)
 	}
-	if s.isFromBeforeCalls(&saved) || a.Log.IsSettled(saved.Seq) || a.Log.WasQuoted(saved.Seq) && !a.skips.Load() {
+	if s.isFromBeforeCalls(&saved) || a.needsNoSending(saved.Seq) {
 		return nil
 	}
 	if s.takeOver(saved.Seq) || s.hubsHave(saved.Seq) {

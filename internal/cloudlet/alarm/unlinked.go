@@ -119,7 +119,7 @@ func (w *watcher) readOn() {
 	hasGrave := false
 	err := store.ScanPastDamage(w.reports, w.now.Seq, through, func(saved store.Saved) error {
 		gravity := call.Ordinary
-		if isMessage(&saved) {
+		if isMessage(&saved) && !w.needsNoSending(saved.Seq) {
 			if got := r.read(saved); got.Danger {
 				w.now.Calls, gravity = w.now.Calls+1, got.gravity()
 			}

@@ -20,7 +20,8 @@ import (
 //   - the real pleas that the hubs lack, and all else of their senders' that they lack. In a drill, findRealSenders says whose are real;
 //   - a closed call whose sender has written since, unheard, and in a drill the call of someone who has since said that it is real;
 //   - a recent address that stands alone, whose call may still wait at another cloudlet;
-//   - the pleas that an earlier release has passed over.
+//   - the pleas that an earlier release has passed over;
+//   - a closed call whose answer may not have come yet.
 
 // Sort is what a report is to the commanders.
 type Sort int
@@ -59,8 +60,9 @@ type keeper struct {
 	ended scope
 	// kept has the seqs that go on. The hubs must be sent the overlooked and the recalled again.
 	kept, overlooked, recalled map[uint64]bool
-	// closed has the seqs of the handover's Closed.
+	// closed has the seqs of the handover's Closed, and recent is the last from before its CallsFrom.
 	closed []uint64
+	recent uint64
 	// callers are the senders whose words go on. unsent has all that the hubs may lack of each sender.
 	callers map[string]bool
 	unsent  map[string][]uint64
@@ -99,7 +101,17 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	}
 	maps.Copy(k.kept, k.overlooked)
 	maps.Copy(k.kept, k.recalled)
+	answered, err := k.seqsOf(h.Answered)
+	if err != nil {
+		return err
+	}
+	answered = slices.DeleteFunc(answered, func(seq uint64) bool { return k.kept[seq] })
 	next.Settled = slices.DeleteFunc(ended.Settled.with(k.closed), func(seq uint64) bool { return k.kept[seq] || !next.has(seq) })
+	next.Settled = next.Settled.with(answered)
+	for _, seq := range answered {
+		k.kept[seq] = true
+	}
+	next.Words = k.recentWords(next)
 	next.HasCalls = len(k.kept) > 0
 	maps.DeleteFunc(k.kept, func(seq uint64, _ bool) bool { return next.has(seq) || !ended.has(seq) })
 	next.Kept, next.Overlooked, next.Recalled = slices.Sorted(maps.Keys(k.kept)), slices.Sorted(maps.Keys(k.overlooked)), slices.Sorted(maps.Keys(k.recalled))
@@ -149,21 +161,16 @@ func (k *keeper) isSent(seq uint64) bool {
 }
 
 // keepCarried also counts as sent the calls that have come to the hubs by another way, and were closed.
-func (k *keeper) keepCarried() error {
+func (k *keeper) keepCarried() (err error) {
 	for _, seq := range k.Carried {
 		if seq <= k.Head() {
 			k.kept[seq] = true
 		}
 	}
-	k.Done = slices.Clone(k.Done)
-	for _, stub := range k.Closed {
-		if saved, err := k.FindOrigin(stub.Origin); err == nil {
-			k.Done, k.closed = append(k.Done, saved.Seq), append(k.closed, saved.Seq)
-		} else if !errors.Is(err, ErrNotFound) {
-			return err
-		}
+	if k.closed, err = k.seqsOf(k.Closed); err != nil {
+		return err
 	}
-	slices.Sort(k.Done)
+	k.Done = seqList(k.Done).with(k.closed)
 	for _, stub := range k.Unfetched {
 		if saved, err := k.FindOrigin(stub.Origin); err == nil && (k.isReal(&saved) || saved.Report.CarriedTo(k.Producer())) {
 			k.kept[saved.Seq] = true
@@ -174,6 +181,33 @@ func (k *keeper) keepCarried() error {
 	return nil
 }
 
+// seqsOf leaves out the origins that the log lacks.
+func (k *keeper) seqsOf(stubs call.Stubs) (seqs []uint64, _ error) {
+	for _, stub := range stubs {
+		if saved, err := k.FindOrigin(stub.Origin); err == nil {
+			seqs = append(seqs, saved.Seq)
+		} else if !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+	}
+	return seqs, nil
+}
+
+// recentWords returns the next share's Words. It must follow keepUnsent.
+func (k *keeper) recentWords(next *share) stretches {
+	if k.ended.known.Running().Drill {
+		return nil
+	}
+	words := stretches{}.with(k.ended.Floor, next.Began)
+	for _, stretch := range k.ended.Counted {
+		words = words.without(stretch[0], stretch[1])
+	}
+	for _, stretch := range k.ended.Words {
+		words = words.with(stretch[0], stretch[1])
+	}
+	return words.without(0, k.recent)
+}
+
 func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 	isDrill, recent := k.ended.known.Running().Drill, k.Head()
 	if !isDrill && !k.CallsFrom.IsZero() {
@@ -181,6 +215,7 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	k.recent = recent
 	from := min(k.Sent, recent)
 	for seq := range k.kept {
 		from = min(from, max(seq, 1)-1)

@@ -35,7 +35,9 @@ type share struct {
 	Overlooked seqList `json:"overlooked,omitempty"`
 	Recalled   seqList `json:"recalled,omitempty"`
 	Sent       uint64  `json:"sent,omitempty"`
-	// Settled are reports that it has only for their votes. Their calls were closed.
+	// Words are an ended operation's recent reports. They stay there, but until that is purged one may still go to the hubs with its sender's call.
+	Words stretches `json:"words,omitempty"`
+	// Settled are reports that it has only for their votes, or for an answer. Their calls were closed.
 	Settled seqList `json:"settled,omitempty"`
 	// Fetched are those of the Kept that it has taken from a drill afterwards. The hubs never had the Lacked among them.
 	Fetched   seqList `json:"fetched,omitempty"`
@@ -144,6 +146,7 @@ func (d division) trimmed(keep uint64) division {
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
 		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
+		d.Shares[i].Words = s.Words.without(keep, math.MaxUint64)
 		d.Shares[i].Fetched, d.Shares[i].Lacked, d.Shares[i].Settled = s.Fetched.through(keep), s.Lacked.through(keep), s.Settled.through(keep)
 	}
 	return d
@@ -178,6 +181,19 @@ func (s *Store) IsOfAnEndedOperation(seq uint64) bool { return !s.scope().has(se
 
 // IsSettled reports whether the report with a seq was a call that an ended operation has closed.
 func (s *Store) IsSettled(seq uint64) bool { return s.scope().Settled.has(seq) }
+
+// ScanWithWords is Scan, but also gives the recent reports of a real operation that has ended, each with isEnded.
+func (s *Store) ScanWithWords(after, through uint64, fn func(saved Saved, isEnded bool) error) error {
+	running := s.scope()
+	wider := running
+	if len(running.Words) > 0 && after < running.Began {
+		wider.Floor, wider.Counted = min(running.Floor, running.Words[0][0]), running.Counted.with(0, running.Floor)
+		for _, stretch := range running.Words {
+			wider.Counted = wider.Counted.without(stretch[0], stretch[1])
+		}
+	}
+	return s.scanIn(wider, after, through, func(saved Saved) error { return fn(saved, !running.has(saved.Seq)) })
+}
 
 // findShown is disk.find within the running operation, where a sender may use an id again.
 func (s *Store) findShown(key retryKey) (uint64, error) {

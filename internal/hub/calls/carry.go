@@ -27,6 +27,8 @@ type Choice struct {
 	OnlyDoubtful bool
 	// Counted gives, by cloudlet, the seq up to which rankings have counted every report. Later ones may go on for the sake of their votes.
 	Counted map[string]uint64
+	// UnheardSince gives, by cloudlet, the time from which it may lack the answers.
+	UnheardSince map[string]time.Time
 }
 
 // Unfinished is what the next operation needs of this one's calls.
@@ -101,7 +103,8 @@ func (x index) unfinished(choice Choice) Unfinished {
 	holders := c.holders(u.Cursors)
 	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
-	c.listClosedUnsent(&u, choice.Counted)
+	c.listLeftBehind(&u, choice)
+	u.ids.Answers = x.owedAnswers(choice.UnheardSince, u.decisions)
 	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true
 	return u
 }
@@ -204,37 +207,64 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 	return m.Producer == m.Home() && m.Seq != 0 && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
 }
 
-// listClosedUnsent notes the decided messages that are not taken, and that their cloudlets may yet send. It also notes
-// their IDs, and those that earlier operations have left so, since another log may come to the same seqs.
-func (c *cargo) listClosedUnsent(u *Unfinished, counted map[string]uint64) {
+// listLeftBehind notes what the next operation must know of the messages that are not taken: their IDs, and which of them are closed.
+// Of those it lists the ones that their cloudlets may yet send. A sender who goes along has all their recent words sent again.
+func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 	u.Unsent = map[string]call.Stubs{}
+	all, goesAlong := c.past(), map[string]bool{}
+	for messageKey := range c.taken {
+		goesAlong[c.message(messageKey).Sender()] = true
+	}
 	for stored := range c.scan(key(messagesTable), nil, false) {
 		m := &message{}
-		if decode(stored.Value(), m.code); !m.hasCome() || len(m.Marks) == 0 || c.taken[m.Key] {
+		if decode(stored.Value(), m.code); !m.hasCome() {
+			continue
+		}
+		isLeft := len(m.Marks) > 0 && !c.taken[m.Key]
+		all.note(m, isLeft && !choice.OnlyDoubtful && (c.isReal == nil || c.isReal(m.Producer, &m.Call)))
+		if !isLeft {
 			continue
 		}
 		cursor := u.Cursors[m.Producer]
 		wasSent := isSent(&m.Message, cursor)
-		if !wasSent || MayReadAgain(cursor) {
+		isCallersWord := c.isReal == nil && m.Says != call.Danger && m.Sender() != "" && goesAlong[m.Sender()]
+		if !wasSent || MayReadAgain(cursor) || isCallersWord {
 			u.Closed = append(u.Closed, m.Key)
 		}
-		if through, isKnown := counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || isKnown && m.Seq > through) {
+		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || isKnown && m.Seq > through) {
 			u.Unsent[m.Home()] = append(u.Unsent[m.Home()], call.Stub{Origin: m.Origin})
 		}
-		if wasSent {
-			continue
-		}
-		for _, borne := range m.Bears {
-			u.ids.Taken = append(u.ids.Taken, hashOf(borne.ID))
-		}
 	}
-	for stored := range c.scan(key(idsTable), nil, false) {
-		var l label
-		if decode(stored.Value(), l.code); l == (label{}) {
-			u.ids.Taken = append(u.ids.Taken, lastNumber(stored.Key()))
-		}
-	}
+	u.ids.Past = all.encode()
 	slices.Sort(u.Closed)
+}
+
+// owedAnswers returns those that some cloudlets may lack, but for the ones that go along with their decisions.
+func (x index) owedAnswers(unheardSince map[string]time.Time, goAlong []call.Decision) map[string][]call.Reply {
+	owed, isCarried := map[string][]call.Reply{}, map[uint64]bool{}
+	for _, d := range goAlong {
+		isCarried[d.Key] = true
+	}
+	for cloudlet, since := range unheardSince {
+		for stored := range x.scan(key(repliesTable, hashOf(cloudlet), call.Answers), nil, false) {
+			r := wire.NewReader(stored.Value())
+			_, _, reply := r.Uint(), r.Uint(), call.ReadReply(r, report.OriginID{})
+			if reply.Key != 0 && !reply.At.Before(since) && !isCarried[reply.Key] && x.get(key(textedTable, reply.Key)) == nil {
+				owed[cloudlet] = append(owed[cloudlet], reply)
+			}
+		}
+	}
+	return owed
+}
+
+// Answered returns the origins of a cloudlet's reports that stay behind, and whose answers go along.
+func (u Unfinished) Answered(cloudlet string) (stubs call.Stubs) {
+	for _, answer := range u.ids.Answers[cloudlet] {
+		for _, origin := range answer.To {
+			stubs = append(stubs, call.Stub{Origin: origin})
+		}
+	}
+	return stubs
 }
 
 // holders names the cloudlets that have cursors, and any other that has had a message which is taken.

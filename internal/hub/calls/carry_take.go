@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"crest/internal/model/call"
@@ -21,8 +23,11 @@ func (s *sorter) takeCarried(carried *call.Carried) {
 	for cloudlet, ceiling := range carried.Ceilings {
 		s.store(key(ceilingsTable, hashOf("ids", cloudlet)), func(c coder) { numbers(c, &ceiling) })
 	}
-	for _, id := range carried.Taken {
-		s.store(key(idsTable, id), new(label).code)
+	s.takePast(carried.Past)
+	for _, cloudlet := range slices.Sorted(maps.Keys(carried.Answers)) {
+		for _, answer := range carried.Answers[cloudlet] {
+			s.listReply(cloudlet, call.Answers, answer)
+		}
 	}
 	for i := range carried.Messages {
 		c := &carried.Messages[i]

@@ -27,6 +27,7 @@ const (
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
 	writersTable   = 'R' // mark, entry: the names that it has
 	denialsTable   = 'd' // a message's key: nothing, if it denies a drill and no entry has yet recalled its sender's from there
+	pastTable      = 'E' // a word: its bits of what earlier operations have left behind
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
 	historyTable = 'h' // row, moment, role, key: an item

@@ -303,7 +303,7 @@ func (ed *editor) giveID(e *edit, history iter.Seq[scene.Item]) {
 // newID makes an ID from a message's receipt, so that it comes back the same after a restore.
 func (ed *editor) newID(bearer call.Ref) string {
 	m := ed.message(bearer.Key)
-	taken := func(id string) bool { return ed.get(key(idsTable, hashOf(id))) != nil }
+	taken := func(id string) bool { return ed.get(key(idsTable, hashOf(id))) != nil || ed.wasAnothersID(id, m) }
 	id := fmt.Sprintf("C-%s-%d", m.Producer, m.Seq)
 	if m.Seq == 0 || !ed.useFresh(hashOf("ids", m.Producer), m.Seq) && taken(id) { // it is held for a mirror, or another log had this seq
 		for id += fmt.Sprintf("x%04x", uint16(m.Key)); taken(id); {

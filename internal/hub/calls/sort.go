@@ -149,6 +149,7 @@ func (s *sorter) add(reading *scene.Message) {
 	}
 	if !m.hasCome() {
 		s.keep(reading)
+		s.keepClosed(m)
 	} else if best, differs := m.With(reading); differs {
 		s.keep(best)
 	} else if m.noteCarrier(reading) {

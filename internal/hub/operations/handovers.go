@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,19 +22,17 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 	if latest == nil {
 		latest = &ranking.Ranking{}
 	}
-	missing, epoch := map[string]ranking.Missing{}, s.Ledger.FirstRules().Settings.Epoch()
-	callsFrom := now.Add(-2 * epoch)
+	missing := map[string]ranking.Missing{}
 	for _, m := range latest.Missing {
-		if missing[m.ID] = m; m.Since.Add(-epoch).Before(callsFrom) && ledger.MayComeBack(m.Reason) {
-			callsFrom = m.Since.Add(-epoch)
-		}
+		missing[m.ID] = m
 	}
+	callsFrom := slices.MinFunc(slices.AppendSeq([]time.Time{now}, maps.Values(s.unheardSince(now))), time.Time.Compare)
 	custody, _ := s.Ledger.Custody(now)
 	for _, member := range s.Ledger.Fleet() {
 		cursor := left.Cursors[member.ID]
 		h := operation.Handover{Sent: cursor.Marks[0].Seq, Done: cursor.Done, Earlier: calls.MayReadAgain(cursor)}
 		h.Marks = slices.Compact(slices.DeleteFunc(slices.Clone(cursor.Marks[:]), func(m call.Mark) bool { return m.Seq == 0 }))
-		h.Closed, h.CallsFrom = left.Unsent[member.ID], callsFrom.Add(-call.LeadIn).UTC()
+		h.Closed, h.Answered, h.CallsFrom = left.Unsent[member.ID], left.Answered(member.ID), callsFrom.Add(-call.LeadIn).UTC()
 		if slices.ContainsFunc(latest.Producers, func(p ranking.Producer) bool { return p.ID == member.ID }) {
 			h.CountedUntil, h.Drift = latest.EndsAt, s.Ledger.ForwardStepsSince(latest.EndsAt)
 		} else {
@@ -52,6 +52,20 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		if h, known := all[m.Producer]; known && m.Seq != 0 {
 			h.Carried = append(h.Carried, m.Seq)
 			all[m.Producer] = h
+		}
+	}
+	return all
+}
+
+// unheardSince gives each cloudlet the time from which its link may have been down.
+func (s *Service) unheardSince(now time.Time) map[string]time.Time {
+	all, epoch := map[string]time.Time{}, s.Ledger.FirstRules().Settings.Epoch()
+	for _, member := range s.Ledger.Fleet() {
+		all[member.ID] = now.Add(-2 * epoch)
+	}
+	for _, m := range cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}).Missing {
+		if since := m.Since.Add(-epoch); since.Before(all[m.ID]) && ledger.MayComeBack(m.Reason) {
+			all[m.ID] = since
 		}
 	}
 	return all

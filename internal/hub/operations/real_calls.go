@@ -64,7 +64,14 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	// A restore forgets which cloudlets have followed a drill, and a moment later they say so again.
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
-	left, failure := s.Calls.Unfinished(ctx, calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill, Counted: s.counted()})
+	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill, Counted: s.counted()}
+	if !ended.Drill && !r.Drill {
+		choice.UnheardSince = s.unheardSince(s.Clock.Now())
+		for _, away := range s.yetToFollow(ended.ID) {
+			choice.UnheardSince[away] = time.Time{}
+		}
+	}
+	left, failure := s.Calls.Unfinished(ctx, choice)
 	_, waiting := s.Calls.Counts()
 	silent = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(silent, maps.Keys(waiting)))))
 	switch err = errors.Join(err, failure); {

@@ -13,8 +13,10 @@ type Carried struct {
 	KeepsVersions bool `json:"keeps_versions,omitempty"`
 	// Ceilings gives, by cloudlet, a seq that is in no ID so far, and neither is any higher one.
 	Ceilings map[string]uint64 `json:"ceilings,omitempty"`
-	// Taken has the hashes of IDs that stay behind, and that a cloudlet's next messages might have got.
-	Taken []uint64 `json:"taken,omitempty"`
+	// Past has the IDs and the closed messages of all the ended operations, as package hub/calls packs them.
+	Past []byte `json:"past,omitempty"`
+	// Answers, by cloudlet, are those on rows that stay behind, which may not have reached their callers yet.
+	Answers map[string][]Reply `json:"answers,omitempty"`
 }
 
 // CarriedMessage is a message as the hubs' index had it.

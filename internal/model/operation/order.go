@@ -71,6 +71,8 @@ type Handover struct {
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
 	// Closed gives those of its messages that were closed, and that it has yet to send, or to have counted.
 	Closed call.Stubs `json:"closed,omitempty"`
+	// Answered gives closed ones too. It may lack their answers, which go on.
+	Answered call.Stubs `json:"answered,omitempty"`
 }
 
 // Warning says which reports a cloudlet saved while its form did not say that a drill is one. Those are real.
