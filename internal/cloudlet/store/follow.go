@@ -19,13 +19,18 @@ const mostKept = 400_000
 func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader) error {
 	s.following.Lock()
 	defer s.following.Unlock()
-	was := s.current.Load().division
-	if was.Operations.Covers(order.List) && !slices.ContainsFunc(order.Fetches, s.Progress().Lacks) {
+	was, done := s.current.Load().division, s.Progress()
+	hubsHaveLostAFetch := len(order.List) > 0 && done.LastFetch > order.LastFetch
+	if was.Operations.Covers(order.List) && !slices.ContainsFunc(order.Fetches, done.Lacks) && !hubsHaveLostAFetch {
 		return nil
 	}
-	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clip(was.Shares)}
+	term, now := s.term.Load(), division{was.Operations.Join(order.List), slices.Clone(was.Shares)}
 	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
 		return ErrPaused
+	}
+	if hubsHaveLostAFetch { // They order it again once they have the sender's word, so the row gets the ID that it had.
+		running := &now.Shares[len(now.Shares)-1]
+		running.Lacked, running.LastFetch = nil, 0
 	}
 	now, lacked, err := s.fetch(now, was.Operations.Running().ID, order.Fetches, reader)
 	if err != nil {

@@ -178,13 +178,18 @@ func (l *Ledger) OrderFor(cloudlet string) operation.Order {
 			order.Handovers[began.Fact.Operations.Running().ID] = handover
 		}
 	}
-	order.Fetches = l.FetchesFor(cloudlet)
+	if order.Fetches = o.fetchesFor(cloudlet); len(o.fetches) > 0 {
+		order.LastFetch = o.fetches[len(o.fetches)-1].Number
+	}
 	return order
 }
 
 // FetchesFor returns those that a cloudlet is not known to have carried out.
-func (l *Ledger) FetchesFor(cloudlet string) (owed []operation.Fetch) {
-	o := l.view().operations
+func (l *Ledger) FetchesFor(cloudlet string) []operation.Fetch {
+	return l.view().operations.fetchesFor(cloudlet)
+}
+
+func (o operationMemory) fetchesFor(cloudlet string) (owed []operation.Fetch) {
 	progress := o.progress[operation.CloudletNode(cloudlet)]
 	for _, f := range o.fetches {
 		if progress.Lacks(f) {

@@ -13,8 +13,9 @@ type Order struct {
 	List List `json:"list"`
 	// Handovers go by the operation that each begins. A restore replaces one by what its backup says, or loses it.
 	Handovers map[ID]Handover `json:"handovers,omitempty"`
-	// Fetches are those that it is not known to have carried out.
-	Fetches []Fetch `json:"fetches,omitempty"`
+	// Fetches are those that it is not known to have carried out. LastFetch is the highest Number of all, which a restore may lower.
+	Fetches   []Fetch `json:"fetches,omitempty"`
+	LastFetch int64   `json:"last_fetch,omitempty"`
 }
 
 // Fetch takes one sender's reports from an ended drill into a later operation, since they have said that it is no drill.
