@@ -184,7 +184,7 @@ func New(o Options) http.Handler {
 	mux.Handle("/healthz", methods{http.MethodGet: {handle: getHealth}})
 	mux.Handle("/readyz", s.withhold(methods{http.MethodGet: {handle: s.getReadiness}}))
 	mux.Handle("/", board.Handler(slices.Sorted(maps.Values(o.HubURLs)), http.HandlerFunc(noSuchPath)))
-	return s.sayFreshness(s.inOperation(mux))
+	return s.awaitReturn(s.sayFreshness(s.inOperation(mux)))
 }
 
 func noSuchPath(w http.ResponseWriter, r *http.Request) {

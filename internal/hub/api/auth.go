@@ -70,11 +70,11 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			writeError(w, fail(http.StatusUnauthorized, "%v", lapse))
 			return
 		}
-		if !ok && s.hubState().CatchingUp { // it may not know the token yet
-			writeCatchingUp(w)
-			return
-		}
 		if !ok {
+			if err := s.hubState().whyMute(); err != nil { // it may not know the token yet
+				writeMute(w, err)
+				return
+			}
 			writeError(w, errBadToken)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -13,8 +14,14 @@ import (
 // outlasts an election.
 const freshFor = 3 * time.Second
 
+// returnPatience is how long a request waits at a hub that has just started, before its sender is told to try another.
+const returnPatience = 2 * time.Second
+
 var errCatchingUp = fail(http.StatusServiceUnavailable,
 	"this hub is new, or has lost part of its disk, and answers only once it has caught up with the others; ask another hub")
+
+var errReturning = fail(http.StatusServiceUnavailable,
+	"this hub has just started, and answers only once it has caught up with the others; try again in a moment, or at another hub")
 
 // HubState is how one of several hubs stands among them.
 type HubState struct {
@@ -22,6 +29,8 @@ type HubState struct {
 	Leader string
 	// CatchingUp means that the hub may lack something that it has shown before.
 	CatchingUp bool
+	// Returning means that it may lack what was committed before it started, and can expect to get that.
+	Returning bool
 	// FreshAt is the last moment at which it held everything committed, by the
 	// machine's clock, or zero.
 	FreshAt time.Time
@@ -59,14 +68,22 @@ func (s *server) awaitLeader(ctx context.Context) error {
 	return nil
 }
 
-func (s HubState) readiness() error {
+// whyMute returns an error if the hub must not answer from its ledger.
+func (s HubState) whyMute() error {
 	switch {
 	case s.CatchingUp:
 		return errCatchingUp
-	case !s.fresh():
-		return fail(http.StatusServiceUnavailable, "this hub is in touch with no leader, so its rankings may be old; check the other hubs and the network between them")
+	case s.Returning:
+		return errReturning
 	}
 	return nil
+}
+
+func (s HubState) readiness() error {
+	if err := s.whyMute(); err != nil || s.fresh() {
+		return err
+	}
+	return fail(http.StatusServiceUnavailable, "this hub is in touch with no leader, so its rankings may be old; check the other hubs and the network between them")
 }
 
 func (s *server) freshness(now HubState) Freshness {
@@ -84,9 +101,9 @@ func (s *server) freshness(now HubState) Freshness {
 	return f
 }
 
-func writeCatchingUp(w http.ResponseWriter) {
+func writeMute(w http.ResponseWriter, why error) {
 	w.Header().Set("Retry-After", "1")
-	writeError(w, errCatchingUp)
+	writeError(w, why)
 }
 
 func (s *server) withheld() error {
@@ -113,12 +130,21 @@ func (s *server) sayFreshness(next http.Handler) http.Handler {
 	})
 }
 
+// awaitReturn gives a hub that has just started the moment that it mostly needs to catch up.
+func (s *server) awaitReturn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		awaits := func(now HubState) bool { return now.Returning && !now.CatchingUp && strings.HasPrefix(r.URL.Path, "/v1/") }
+		for asked := time.Now(); awaits(s.hubState()) && time.Since(asked) < returnPatience && sleep.For(r.Context(), freshFor/100); {
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // withhold comes before the check of the token, which may be one that was revoked.
 func (s *server) withhold(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := s.withheld(); err != nil {
-			w.Header().Set("Retry-After", "1")
-			writeError(w, fail(http.StatusServiceUnavailable, "%v", err))
+			writeMute(w, fail(http.StatusServiceUnavailable, "%v", err))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -127,8 +153,8 @@ func (s *server) withhold(next http.Handler) http.Handler {
 
 func (s *server) requireCaughtUp(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.hubState().CatchingUp {
-			writeCatchingUp(w)
+		if err := s.hubState().whyMute(); err != nil {
+			writeMute(w, err)
 			return
 		}
 		next.ServeHTTP(w, r)

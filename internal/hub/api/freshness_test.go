@@ -24,6 +24,7 @@ func TestEveryReplySaysHowFreshTheHubIs(t *testing.T) {
 		"cut off":     {api.HubState{FreshAt: time.Now().Add(-time.Minute)}, 200, 503, "false"},
 		"restarted":   {api.HubState{}, 200, 503, "false"},
 		"catching up": {api.HubState{Leader: "h1", CatchingUp: true}, 503, 503, "false"},
+		"returning":   {api.HubState{Leader: "h1", Returning: true}, 503, 503, "false"},
 	} {
 		handler := api.New(api.Options{
 			Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Now: time.Now, Hub: "h0", HubState: func() api.HubState { return c.hubState },
@@ -36,6 +37,22 @@ func TestEveryReplySaysHowFreshTheHubIs(t *testing.T) {
 				t.Errorf("%s: %s gave %d with %v", name, path, reply.Code, reply.Header())
 			}
 		}
+	}
+}
+
+func TestARequestWaitsForAHubThatIsAboutToCatchUp(t *testing.T) {
+	h, looks := newHub(t), 0
+	state := func() api.HubState {
+		if looks++; looks == 1 {
+			return api.HubState{Returning: true}
+		}
+		return api.HubState{Leader: "h1", FreshAt: time.Now().Add(time.Hour)}
+	}
+	request, reply := httptest.NewRequest(http.MethodGet, "/v1/rulings", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	api.New(api.Options{Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Now: time.Now, Hub: "h0", HubState: state}).ServeHTTP(reply, request)
+	if reply.Code != http.StatusOK || reply.Header().Get("Crest-Fresh") != "true" {
+		t.Errorf("it gave %d with %v", reply.Code, reply.Header())
 	}
 }
 

@@ -5,6 +5,9 @@
 // first, and keeps a hub that has lost anything out of elections until it has
 // caught up. journal/lost-hub-disks.md gives the argument.
 //
+// A hub that starts with its disk whole may vote at once. It answers readers once it has been level with a leader,
+// or has found that there is none to reach.
+//
 // # Who leads
 //
 // An idle leader sends two followers about 60 kbit/s. Disks must sync promptly, because a leader that is unheard for 1 s is

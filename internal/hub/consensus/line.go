@@ -23,9 +23,13 @@ func (n *Node) canWait(id raft.ServerID) bool {
 }
 
 // isNeeded reports whether a hub is not level, or else among the first followers that make a majority with this hub.
-func (n *Node) isNeeded(id raft.ServerID) (_ bool, needed int) {
-	needed = len(n.Network.Roster().In(config.Voting)) / 2
-	return slices.Index(n.levelFollowers(), string(id)) < needed, needed
+// One that has died counts as level until a poll has timed out, so those that have missed two heartbeats more than this one are passed over.
+func (g *gate) isNeeded(id raft.ServerID, term uint64) (_ bool, needed int) {
+	needed = len(g.node.Network.Roster().In(config.Voting)) / 2
+	answering := slices.DeleteFunc(g.node.levelFollowers(), func(other string) bool {
+		return g.answered.of(id, term).Sub(g.answered.of(raft.ServerID(other), term)) >= twoBeats
+	})
+	return slices.Index(answering, string(id)) < needed, needed
 }
 
 // awaitLine returns when a request may go. A hub that is not needed lets the copies for those that are
@@ -47,7 +51,7 @@ func (g *gate) awaitLine(id raft.ServerID, request *raft.AppendEntriesRequest) {
 		spare.Wait(context.Background(), bytes)
 		return
 	}
-	if isNeeded, ahead := g.node.isNeeded(id); !isNeeded {
+	if isNeeded, ahead := g.isNeeded(id, request.Term); !isNeeded {
 		time.Sleep(spare.Airtime(ahead * bytes))
 	}
 }

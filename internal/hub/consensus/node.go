@@ -82,6 +82,8 @@ type Node struct {
 	noopUnused atomic.Bool
 	// freshAt is the last moment at which the hub held every committed entry.
 	freshAt atomic.Pointer[time.Time]
+	// soughtFrom is when the hub started, or last had an answer from the leader that it follows.
+	soughtFrom atomic.Pointer[time.Time]
 	// ledTerm is the last term in which this hub took over.
 	ledTerm atomic.Uint64
 	// invitedIn is the last term whose leader has made way for this hub.
@@ -125,6 +127,7 @@ func New(o Options) *Node {
 	rosterOf.Serve(o.Network, func(struct{}) (config.Roster, error) { return o.Network.Roster(), nil })
 	holdingsOf.Serve(o.Network, func(struct{}) (holdings, error) { return n.holdings(), nil })
 	changeRoster.Serve(o.Network, n.change)
+	n.soughtFrom.Store(new(time.Now()))
 	n.distance.open(o.Dir)
 	n.distance.isUnpaced = o.Network.Spare.IsUndeclared
 	n.awaiting.Interval = time.Minute

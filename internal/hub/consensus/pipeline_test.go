@@ -67,7 +67,7 @@ func TestTheLineCarriesFirstWhatACommitNeeds(t *testing.T) {
 		ranked := time.Now().Add(4 * time.Second)
 		g.node.Network.Spare.Share(peers.Line{Kbps: 2000, IsFar: func() bool { return true }, RankingDue: func() bool { return time.Now().Before(ranked) }, Sent: func(int) {}})
 		check := func(what string, id raft.ServerID, committed uint64, wantHeld time.Duration, wantEntries int) {
-			request := &raft.AppendEntriesRequest{LeaderCommitIndex: committed}
+			request := &raft.AppendEntriesRequest{Term: 2, LeaderCommitIndex: committed}
 			for i := range uint64(25) {
 				request.Entries = append(request.Entries, &raft.Log{Index: 1 + i, Data: make([]byte, 10_000)})
 			}
@@ -78,6 +78,10 @@ func TestTheLineCarriesFirstWhatACommitNeeds(t *testing.T) {
 		}
 		check("the successor", "h1", 0, 0, 25)
 		check("the other follower", "h2", 0, time.Second, 25)
+		g.answered.followed("h1", 2, time.Now().Add(-twoBeats))
+		g.answered.followed("h2", 2, time.Now())
+		check("the other follower, once the successor has died", "h2", 0, 0, 25)
+		g.answered.followed("h1", 2, time.Now())
 		g.node.answers["h1"] = peerState{}
 		check("the only follower that is level", "h2", 0, 0, 25)
 		g.node.answers["h2"] = peerState{}

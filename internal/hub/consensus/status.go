@@ -12,6 +12,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
+	"crest/internal/model/config"
 )
 
 // pollGap is how often a hub asks each other hub how it stands. While all is well, it asks its leader every leaderPollGap, and a follower every followerPollGap.
@@ -121,8 +122,10 @@ func (n *Node) awaitPoll(ctx context.Context, id string, asked time.Time) bool {
 	return false
 }
 
+func (n *Node) pollPatience() time.Duration { return 2*leaderTimeout + n.distance.timeout() }
+
 func (n *Node) poll(ctx context.Context, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*leaderTimeout+n.distance.timeout())
+	ctx, cancel := context.WithTimeout(ctx, n.pollPatience())
 	defer cancel()
 	asked := time.Now()
 	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
@@ -166,6 +169,9 @@ func (n *Node) poll(ctx context.Context, id string) error {
 		clear(n.refusedAt)
 	}
 	n.mu.Unlock()
+	if s.Committed > 0 && n.leader() == id {
+		n.soughtFrom.Store(new(time.Now()))
+	}
 	if s.Committed > 0 && !n.Ledger.Contradicts(s.Lineage) && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
 		n.freshAt.Store(&asked)
 	}
@@ -184,6 +190,8 @@ type Status struct {
 	Leader string
 	// CatchingUp means that the hub may lack something that it has shown before.
 	CatchingUp bool
+	// Returning means that it may lack what was committed before it started, and can expect to get that.
+	Returning bool
 	// FreshAt is the last moment at which it held everything committed, or zero.
 	FreshAt time.Time
 }
@@ -200,7 +208,22 @@ func (n *Node) Status() Status {
 	g := n.gate.Load()
 	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()
 	s.CatchingUp = s.CatchingUp || !n.votes(n.Network.Self)
+	s.Returning = s.FreshAt.IsZero() && n.expectsLeader()
 	return s
+}
+
+// expectsLeader reports whether the hub is in touch with a leader, or has not had the time to find one. A hub that most others do not answer is cut off.
+func (n *Node) expectsLeader() bool {
+	voters := n.Network.Roster().In(config.Voting)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	silent := 0
+	for _, id := range voters {
+		if s, wasAsked := n.answers[id]; wasAsked && !s.answered {
+			silent++
+		}
+	}
+	return 2*silent < len(voters) && time.Since(*n.soughtFrom.Load()) < 2*n.pollPatience()
 }
 
 // Hears reports whether another hub answered when it was last asked.

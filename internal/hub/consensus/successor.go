@@ -16,10 +16,13 @@ func (n *Node) Successor() string {
 	return ""
 }
 
+// twoBeats is the silence in which two heartbeats have been missed.
+const twoBeats = 2*beatGap + beatGap/4
+
 // HearsLeader reports whether this hub follows another, and has not missed two of its heartbeats in a row.
 func (n *Node) HearsLeader() bool {
 	leader := n.leader()
-	return leader != "" && leader != n.Network.Self && time.Since(n.raft.Load().LastContact()) < 2*beatGap+beatGap/4
+	return leader != "" && leader != n.Network.Self && time.Since(n.raft.Load().LastContact()) < twoBeats
 }
 
 // levelFollowers are in the order of their IDs.
