@@ -17,9 +17,9 @@ import (
 	fastjson "github.com/segmentio/encoding/json"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-	"golang.org/x/sync/errgroup"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/contain"
 	"crest/internal/base/mapping"
 	"crest/internal/base/sealed"
 	"crest/internal/model/rules"
@@ -203,11 +203,11 @@ func unpack(packed []byte, v any) error {
 	return fastjson.Unmarshal(data, v)
 }
 
-// write stores an effect as the nth fact. A ranking waits for this, so its
+// recordsOf returns what stores an effect as the nth fact. A ranking waits for this, so its
 // parts are packed side by side.
-func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
+func recordsOf(n, applied uint64, e effect, heads *[parts]head) ([]record, error) {
 	var (
-		packing errgroup.Group
+		packing contain.Group
 		adding  sync.Mutex
 		records []record
 	)
@@ -261,14 +261,14 @@ func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 		}
 	}
 	if err := packing.Wait(); err != nil {
-		return fmt.Errorf("encoding a ledger entry: %w", err)
+		return nil, fmt.Errorf("encoding a ledger entry: %w", err)
 	}
 	for p, delta := range e.deltas[:statePart] {
 		if delta != nil && !e.storesWhole(part(p)) {
 			records = append(records, record{historyBuckets[p], number(e.step.Index), delta})
 		}
 	}
-	return d.store(records)
+	return records, nil
 }
 
 func (e *effect) storesWhole(p part) bool {

@@ -40,3 +40,6 @@ func LastHeights(l *Ledger) map[string]incident.Height {
 
 // HasSortedAhead reports whether a step's items were sorted before it was stored.
 func (s *Membership) HasSortedAhead(index uint64) bool { return s.adopt(index) != nil }
+
+// BreakMemory makes a new epoch's ranking panic in absorb, once it has changed a part of memory.
+func (l *Ledger) BreakMemory() { l.mem.revisions = nil }

@@ -12,7 +12,7 @@
 // So nothing is visible before it is durable, and ledgers that apply the same
 // commands in the same order hold the same record. Open absorbs the stored
 // facts again. With several hubs, a command goes through a replicated Log, and
-// each hub applies it from there.
+// each hub applies it from there. A command that panics at any stage is refused (takeback.go).
 //
 // Commands wait for their turn in a commit.Queue. A step travels, and is stored, as deltas from earlier steps (parts.go).
 //

@@ -227,21 +227,16 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if l.writeErr != nil {
 		return effect{}, l.writeErr
 	}
-	e, err := l.mem.decideContained(c)
-	if err != nil || e.repeated {
-		return e, err
+	// A command that panics is turned down. It is in the log by then, and would otherwise end every hub at each start.
+	var w write
+	if err := contain.Run(func() (err error) { w, err = l.prepare(c, index); return err }); err != nil || w.repeated || c.Begin != nil {
+		return w.effect, err
 	}
-	if e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided; index == 0 {
-		e.fact.Nonce = e.fingerprint()
-	}
-	if c.Begin != nil {
-		return e, l.endOperation(c.Begin, e, index)
-	}
-	l.sortWhileStoring(c.Step, &e)
-	l.indexDraft(e.draft)
+	e := w.effect
 	l.writing.Start()
-	if err = l.disk.write(l.mem.facts+1, index, e, &l.mem.heads); err == nil {
-		err = l.witness(l.mem.reachAfter(e))
+	replaced, err := l.disk.replace(w.records)
+	if err == nil {
+		err = l.witness(w.reach)
 	}
 	l.writing.Stop()
 
@@ -251,7 +246,10 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 		close(l.failed)
 		return effect{}, err
 	}
-	if l.mem.absorb(e); e.snapshot != nil {
+	if err := contain.Run(func() error { l.mem.absorb(e); return nil }); err != nil {
+		return effect{}, l.takeBack(w, replaced, err)
+	}
+	if e.snapshot != nil {
 		l.snapshots.Add(e.step.Index, e.snapshot)
 	}
 	if e.step != nil && e.step.Type != ranking.Learn {
@@ -268,13 +266,34 @@ func (l *Ledger) announce() {
 	l.changed = make(chan struct{})
 }
 
-// decideContained turns down a command that panics. It is in the log by then, and would otherwise end every hub at each start.
-func (m *memory) decideContained(c command) (e effect, err error) {
-	err = contain.Run(func() (err error) {
-		e, err = m.decide(c)
-		return err
-	})
-	return e, err
+// write is an effect that is ready to be stored.
+type write struct {
+	effect
+	// n is the number of its fact, and index that of its command.
+	n, index uint64
+	records  []record
+	reach    Reach
+}
+
+// prepare is all of apply that comes before the write. A Beginning needs no more.
+func (l *Ledger) prepare(c command, index uint64) (w write, err error) {
+	if w.effect, err = l.mem.decide(c); err != nil || w.repeated {
+		return w, err
+	}
+	e := &w.effect
+	if e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided; index == 0 {
+		e.fact.Nonce = e.fingerprint()
+	}
+	if c.Begin != nil {
+		return w, l.endOperation(c.Begin, *e, index)
+	}
+	if sorted := *e; contain.Run(func() error { l.sortWhileStoring(c.Step, &sorted); return nil }) == nil { // Not every hub does that, so it decides nothing.
+		e.snapshot = sorted.snapshot
+	}
+	l.indexDraft(e.draft)
+	w.n, w.index, w.reach = l.mem.facts+1, index, l.mem.reachAfter(*e)
+	w.records, err = recordsOf(w.n, index, *e, &l.mem.heads)
+	return w, err
 }
 
 // decide depends on nothing but m and c, and changes neither.

@@ -101,7 +101,7 @@ func (r *Ranker) publish(p *rounds.Proposal) {
 
 // followFailure returns an error if the ledger cannot be written. That stops the hub, which then starts again from what is on disk.
 func (r *Ranker) followFailure(p *rounds.Proposal, cause error) error {
-	if _, refused := errors.AsType[*ledger.Refusal](cause); refused {
+	if errors.As(cause, new(*ledger.Refusal)) || errors.As(cause, new(*contain.Panic)) && r.ledger.Err() == nil {
 		r.coordinator.Refused(p, cause)
 		return nil
 	}
