@@ -133,7 +133,9 @@ func (s *server) sayFreshness(next http.Handler) http.Handler {
 // awaitReturn gives a hub that has just started the moment that it mostly needs to catch up.
 func (s *server) awaitReturn(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		awaits := func(now HubState) bool { return now.Returning && !now.CatchingUp && strings.HasPrefix(r.URL.Path, "/v1/") }
+		awaits := func(now HubState) bool {
+			return now.Returning && !now.CatchingUp && strings.HasPrefix(r.URL.Path, "/v1/")
+		}
 		for asked := time.Now(); awaits(s.hubState()) && time.Since(asked) < returnPatience && sleep.For(r.Context(), freshFor/100); {
 		}
 		next.ServeHTTP(w, r)
