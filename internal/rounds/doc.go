@@ -66,6 +66,8 @@
 // The cloudlet keeps all that must last, so a stand-in can be lost at any time. To spare the window's votes a second trip, the
 // leader passes them on to its successor, and keeps them when a link ends.
 //
+// Each affirmation at an epoch's end has a digest of the window's votes. If the copy's differs, the hub drops the copy, and asks the cloudlet itself.
+//
 // A hub uses those votes only if the same process shows, by the hash of an affirmed cut, that its log still holds them. The
 // cloudlet sends the successor a copy of each affirmation at an epoch's end.
 //

@@ -141,6 +141,9 @@ func (r *Responder) affirm(t *Task, window *tally.Window, hash uint64) []byte {
 		return r.lastSupply(t, &message.Supply{TooMany: true})
 	}
 	s := &message.Supply{Affirms: true, Cuts: window.Cuts, Hash: hash, Runs: runsOf(window, unsent), Book: r.bookPart(t, span.After)}
+	if t.At() == tally.Final {
+		s.Digest = replica.Digest(window)
+	}
 	if isResumed := t.ID == 0 && t.Fetch.BookThrough != 0; isResumed { // One of them is likely to be the new leader's mark.
 		for _, cut := range r.quiet.affirmed {
 			s.Passes = append(s.Passes, cut.Check)

@@ -214,6 +214,7 @@ func (s *standIn) answer(w *waiting, hasNotes bool) []byte {
 		return s.responder.Refuse(w.Task, cut.refusal)
 	}
 	if window := s.window(w.Task, cut.cuts, w.At()); window != nil && hasNotes {
+		s.log.checkVotes(w.Reader, cut)
 		return s.responder.Answer(w.Task, window, cut.hash)
 	}
 	return nil

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -83,6 +84,14 @@ type affirmed struct {
 	refusal ranking.Reason
 	cuts    ranking.Cuts
 	hash    uint64
+	// unchecked is set at an epoch's own cut, until the copy has been compared with it.
+	unchecked *votesDigest
+}
+
+// votesDigest is a cloudlet's word on its window's votes, as they are read in one way.
+type votesDigest struct {
+	key votesKey
+	sum uint32
 }
 
 // lacks is what a stand-in's work has had to stop for.
@@ -166,6 +175,17 @@ func (l *logCopy) hasVotes(reader *tally.Reader, span replica.Span) bool {
 
 func (l *logCopy) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
 	return l.replica(l.keyOf(reader)).Window(reader.Rules.Site(l.of.peer.ID), cuts)
+}
+
+// checkVotes panics unless the copy has the very votes that the cloudlet has affirmed, since only a bug can make them differ.
+// As after any panic of a stand-in, the copy is then dropped, and the cloudlet answers for itself.
+func (l *logCopy) checkVotes(reader *tally.Reader, cut *affirmed) {
+	if want := cut.unchecked; want != nil && want.key == l.keyOf(reader) {
+		if replica.Digest(l.window(reader, cut.cuts)) != want.sum {
+			panic(fmt.Errorf("the hub's copy of the votes of %s differs from that cloudlet's own, up to report %d", l.of.peer.ID, cut.cuts.Cut))
+		}
+		cut.unchecked = nil
+	}
 }
 
 // Window implements Log.
@@ -312,8 +332,9 @@ func (l *logCopy) takeCuts(f *fetch, s *message.Supply) error {
 	early := s.Cuts // Each cut of an epoch gives its learning cut too.
 	early.Cut = 0
 	l.cuts[cutKey{cutName{s.Epoch, tally.Early}, f.frame}] = &affirmed{cuts: early}
-	l.cuts[cutKey{cutName{s.Epoch, s.At}, f.frame}] = &affirmed{cuts: s.Cuts, hash: s.Hash}
-	if s.At == tally.Final {
+	cut := &affirmed{cuts: s.Cuts, hash: s.Hash}
+	if l.cuts[cutKey{cutName{s.Epoch, s.At}, f.frame}] = cut; s.At == tally.Final {
+		cut.unchecked = &votesDigest{f.votesKey(), s.Digest}
 		check := message.Check{Cut: s.Cuts.Cut, Hash: s.Hash}
 		l.checks[check], l.start = true, max(l.start, tally.Start(s.Cuts))
 		if l.noteReach(check); l.reach == check {

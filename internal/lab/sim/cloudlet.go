@@ -233,7 +233,11 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 
-	answer := c.responder.Answer(task, c.disk.window(task.Reader, cuts), tally.Stop(cuts, task.At()))
+	window := c.disk.window(task.Reader, cuts)
+	if w.Garble != nil {
+		w.Garble(c.ID, task, window)
+	}
+	answer := c.responder.Answer(task, window, tally.Stop(cuts, task.At()))
 	c.send(l, task, answer, task.Urgent)
 	c.responder.NoteSuccessor(w.Standby)
 	c.copyToSuccessor(c.responder.Copy(task, answer, -c.disk.until(due)))

@@ -15,6 +15,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/rounds"
+	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
 
@@ -70,6 +71,8 @@ type Scenario struct {
 	Foresees bool
 	// Labelled, if set, is told of each count that a quiet cloudlet is sent.
 	Labelled func(cloudlet string, count rounds.Count, at time.Time)
+	// Garble, if set, may replace the window from which a cloudlet answers a task, as a bug would.
+	Garble func(cloudlet string, t *rounds.Task, window *tally.Window)
 	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
 	StopAt time.Time
 

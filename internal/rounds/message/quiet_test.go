@@ -24,7 +24,7 @@ func supplies() []*Supply {
 	}
 	cuts := ranking.Cuts{Cut: 31, LearnCut: 30, Earlier: []uint64{20, 0}, Closed: map[uint64]uint64{3: 25}, Older: 98}
 	return []*Supply{
-		{Epoch: 100, At: tally.Final, Affirms: true, Cuts: cuts, Hash: 1 << 60, Runs: []replica.Run{run}, Book: &tally.Book{After: 7}, Passes: []Check{{20, 5}}},
+		{Epoch: 100, At: tally.Final, Affirms: true, Cuts: cuts, Hash: 1 << 60, Digest: 1 << 31, Runs: []replica.Run{run}, Book: &tally.Book{After: 7}, Passes: []Check{{20, 5}}},
 		{Epoch: 100, At: tally.Late, Affirms: true, Cuts: cuts, Hash: 1 << 59},
 		{Epoch: 100, At: tally.Late, Refusal: ranking.Clock},
 		{Runs: []replica.Run{{Span: replica.Span{Through: 3}}, run}, CutsAt: []uint64{0, 19}},

@@ -23,6 +23,8 @@ type Supply struct {
 	Affirms bool
 	Cuts    ranking.Cuts
 	Hash    uint64
+	// Digest, at an epoch's own cut, is that of the window's votes.
+	Digest uint32
 
 	// Runs leave out what the hub has been sent.
 	Runs []replica.Run
@@ -60,11 +62,11 @@ func (s *Supply) hasEarlyHash() bool {
 }
 
 // EncodeSupply returns supplyByte and the question's ID; then, packed, a byte of flags, the epoch and the moment, and
-// the parts that the flags announce; and then the votes' reporters, which are random.
+// the parts that the flags announce; and then the votes' reporters and the digest, which are random.
 func (c Codec) EncodeSupply(id uint64, s *Supply) []byte {
 	var w, reporters wire.Writer
 	c.devicesOut = &reporters
-	w.Byte(flags(s.Refusal != "", s.TooMany, s.Affirms, s.Book != nil, len(s.Passes) > 0, len(s.CutsAt) > 0, len(s.Censuses) > 0))
+	w.Byte(flags(s.Refusal != "", s.TooMany, s.Affirms, s.Book != nil, len(s.Passes) > 0, len(s.CutsAt) > 0, len(s.Censuses) > 0, s.Digest != 0))
 	w.Uint(uint64(s.Epoch)<<2 | uint64(s.At))
 	if s.Refusal != "" {
 		w.Len(slices.Index(refusals, s.Refusal))
@@ -90,7 +92,9 @@ func (c Codec) EncodeSupply(id uint64, s *Supply) []byte {
 	}
 	out := wire.Writer{supplyByte}
 	out.Uint(id)
-	out.Bytes(pack(w))
+	if out.Bytes(pack(w)); s.Digest != 0 {
+		reporters.Fixed32(s.Digest)
+	}
 	return append(out, reporters...)
 }
 
@@ -103,8 +107,8 @@ func (c Codec) DecodeSupply(data []byte) (*Supply, error) {
 		return nil, err
 	}
 	r, s := wire.NewReader(body), &Supply{}
-	var refusal, book, passes, cutsAt, censuses bool
-	readFlags(r, &refusal, &s.TooMany, &s.Affirms, &book, &passes, &cutsAt, &censuses)
+	var refusal, book, passes, cutsAt, censuses, digest bool
+	readFlags(r, &refusal, &s.TooMany, &s.Affirms, &book, &passes, &cutsAt, &censuses, &digest)
 	cut := r.Uint()
 	if s.Epoch, s.At = int64(cut>>2), tally.Moment(cut&3); s.At > tally.Late {
 		r.Fail()
@@ -133,6 +137,9 @@ func (c Codec) DecodeSupply(data []byte) (*Supply, error) {
 	}
 	if censuses {
 		s.Censuses = tally.ReadCensuses(r)
+	}
+	if digest {
+		s.Digest = c.devicesIn.Fixed32()
 	}
 	return s, cmp.Or(r.End(), c.devicesIn.End())
 }
