@@ -29,7 +29,7 @@ type HubState struct {
 	Leader string
 	// CatchingUp means that the hub may lack something that it has shown before.
 	CatchingUp bool
-	// Returning means that it may lack what was committed before it started, and can expect to get that.
+	// Returning means that it may lack only what was committed before it started, and can expect to get that.
 	Returning bool
 	// FreshAt is the last moment at which it held everything committed, by the
 	// machine's clock, or zero.
@@ -133,10 +133,8 @@ func (s *server) sayFreshness(next http.Handler) http.Handler {
 // awaitReturn gives a hub that has just started the moment that it mostly needs to catch up.
 func (s *server) awaitReturn(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		awaits := func(now HubState) bool {
-			return now.Returning && !now.CatchingUp && strings.HasPrefix(r.URL.Path, "/v1/")
-		}
-		for asked := time.Now(); awaits(s.hubState()) && time.Since(asked) < returnPatience && sleep.For(r.Context(), freshFor/100); {
+		mayWait := strings.HasPrefix(r.URL.Path, "/v1/")
+		for asked := time.Now(); mayWait && s.hubState().Returning && time.Since(asked) < returnPatience && sleep.For(r.Context(), freshFor/100); {
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -190,7 +190,7 @@ type Status struct {
 	Leader string
 	// CatchingUp means that the hub may lack something that it has shown before.
 	CatchingUp bool
-	// Returning means that it may lack what was committed before it started, and can expect to get that.
+	// Returning means that it may lack only what was committed before it started, and can expect to get that.
 	Returning bool
 	// FreshAt is the last moment at which it held everything committed, or zero.
 	FreshAt time.Time
@@ -208,7 +208,7 @@ func (n *Node) Status() Status {
 	g := n.gate.Load()
 	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()
 	s.CatchingUp = s.CatchingUp || !n.votes(n.Network.Self)
-	s.Returning = s.FreshAt.IsZero() && n.expectsLeader()
+	s.Returning = !s.CatchingUp && s.FreshAt.IsZero() && n.expectsLeader()
 	return s
 }
 
