@@ -256,7 +256,7 @@ func (c *Coordinator) Advance(now time.Time) (proposal *Proposal, err error) {
 		proposal, err = c.advanceBacklog()
 	}
 	if c.committing = proposal; proposal != nil {
-		c.proposedAt = now
+		c.proposedAt, c.proposedLearn = now, proposal.job.learns
 	}
 	return proposal, err
 }

@@ -27,11 +27,17 @@ type costs struct {
 	// behindBy is how much of the time since the regular job's epoch ended has gone on the hub's own work, or on waiting for a core.
 	behindBy    time.Duration
 	turnEndedAt time.Time
-	// lineBehindBy is how long after that end a question about the epoch still waited for the hub's own line.
+	// lineBehindBy is how long after that end a question about the epoch was still on its way, for having waited for the hub's own line or its Learn.
 	lineBehindBy time.Duration
+	// learnLateBy is how much the hub's own work on the regular job's Learn has taken of the lead's second half, which is the links'. learntAt is when that ended.
+	learnLateBy time.Duration
+	learntAt    time.Time
 	// commitTakes is the time of the last commit. The one since began at proposedAt, unless that is zero.
-	commitTakes time.Duration
-	proposedAt  time.Time
+	commitTakes   time.Duration
+	proposedAt    time.Time
+	proposedLearn bool
+	// rankingCommitTakes is what a ranking's commit is likely to take. A long Learn's says nothing of that, since its entry is far larger.
+	rankingCommitTakes time.Duration
 	// wasPrompt is of the latest regular ranking.
 	wasPrompt bool
 }
@@ -49,16 +55,31 @@ type worker struct {
 
 func (c *costs) noteComputing(took time.Duration) { c.computing[0] = max(c.computing[0], took) }
 
-func (c *costs) noteCommitted(now time.Time) {
-	if !c.proposedAt.IsZero() {
-		c.commitTakes, c.proposedAt = max(now.Sub(c.proposedAt), 0), time.Time{}
+func (c *Coordinator) noteCommitted(now time.Time) {
+	if c.proposedAt.IsZero() {
+		return
+	}
+	c.commitTakes, c.proposedAt = max(now.Sub(c.proposedAt), 0), time.Time{}
+	if !c.proposedLearn || c.commitTakes <= patience {
+		c.rankingCommitTakes = c.commitTakes
+	}
+	if own := c.computing[0] + c.commitTakes; c.proposedLearn && own > patience {
+		c.learnLateBy, c.learntAt = min(own, now.Sub(c.settings.End(c.regular.epoch).Add(-c.settings.Lead()/2))), now
+	}
+}
+
+// noteLateCatalog follows the sending of a question. One that had to wait for a late Learn may reach a slow link only after the cut.
+func (c *Coordinator) noteLateCatalog(p *peer, q *question) {
+	if c.learnLateBy > 0 && c.regular != nil && q.Epoch == c.regular.epoch && q.under != nil && c.now.Sub(c.learntAt) < notice && p.missingSince.IsZero() {
+		arrives := q.sent.Add(max(p.roundTrip(), p.pace().RoundTrip) / 2)
+		c.noteOwnLine(earlier(arrives, c.settings.End(q.Epoch).Add(c.learnLateBy)))
 	}
 }
 
 // nextEpoch follows a regular ranking, which came so long after its cut.
 func (c *costs) nextEpoch(delay time.Duration) {
 	c.wasPrompt = delay < promptWithin
-	c.computing, c.behindBy, c.lineBehindBy = [2]time.Duration{0, c.computing[0]}, 0, 0
+	c.computing, c.behindBy, c.lineBehindBy, c.learnLateBy = [2]time.Duration{0, c.computing[0]}, 0, 0, 0
 }
 
 // noteOwnLine notes that the hub's line has held a question of the regular job until some time.
@@ -132,7 +153,7 @@ func (c *Coordinator) letsRevisionEnd() bool {
 
 // inTime returns how long after a cut a ranking may wait for cloudlets, and still be committed in time, after its Learn if that is owed.
 func (c *Coordinator) inTime() time.Duration {
-	commits := c.commitTakes
+	commits := c.rankingCommitTakes
 	if c.regular.learns {
 		commits *= 2
 	}

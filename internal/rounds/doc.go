@@ -118,7 +118,7 @@
 //   - If a cloudlet is silent for 0.8 s, or 1.25 round trips, plus its bytes' time, the ranking goes without it 0.2 s later, but
 //     not before 1.25 s after the epoch's end. A distant link that is known to have stalled gets only 0.1 s more than its way up.
 //   - If a cloudlet is late, but has been heard since the epoch's end, the ranking waits while it is still heard, for up to 3 s
-//     after the end. A hub that is behind, in CPU or on its own line, adds its own delay. If that wait is in vain, the next
+//     after the end. A hub that is behind, in CPU, on its own line or with its Learn, adds its own delay. If that wait is in vain, the next
 //     rankings do not repeat it until one has counted the cloudlet.
 //   - A new leader waits for a cloudlet whose copy it lacks. It goes on at once only if a live one would have been heard since
 //     the epoch's end, and this one has not (gathering.go).

@@ -61,6 +61,7 @@ func (c *Coordinator) followPaces() {
 		for _, q := range p.link.asked {
 			if !q.replaced && q.sent.After(c.followedAt) || justReached(q.lagsAt) || justReached(q.deadline) {
 				c.putOff(p, q)
+				c.noteLateCatalog(p, q)
 			}
 			c.giveUpIfStalled(p, q)
 		}

@@ -119,10 +119,16 @@ func (a *attempt) producer(i int) ranking.StepProducer {
 	return producer
 }
 
+// isBetweenPackets reports whether a cloudlet has been heard since an epoch's end, and within the round trip that its link needs to go on.
+func (c *Coordinator) isBetweenPackets(p *peer, epoch int64) bool {
+	silence := c.config.Link(p.ID).SilentFor
+	return silence < c.now.Sub(c.settings.End(epoch)) && silence < lagAfter+min(p.pace().RoundTrip, patience)
+}
+
 // missing says why a cloudlet is not in an epoch's ranking, and since when.
 func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
 	link := c.config.Link(p.ID)
-	silent := p.link == nil || p.lags(c.now) && link.SilentFor >= lagAfter
+	silent := p.link == nil || p.lags(c.now) && link.SilentFor >= lagAfter && !c.isBetweenPackets(p, epoch)
 
 	m := ranking.Missing{ID: p.ID, Reason: p.refusal(epoch), Since: c.settings.End(epoch)}
 	switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/model/fleet"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
@@ -55,6 +56,37 @@ func TestAHubThatIsOnlyBehindLeavesNobodyOut(t *testing.T) {
 				if first := inEpoch(s, result, n)[0]; !first.Complete {
 					t.Errorf("%s, epoch %d lacks %v after %v: %s", about, n, first.Missing, delay(first), first.Effort.Timeline())
 				}
+			}
+		})
+	}
+}
+
+// The catalog can leave only once Learn is committed, and a slow link then needs seconds for it and for its answer.
+func TestAHubWhoseLearnIsCommittedLateLeavesNoSlowLinkOut(t *testing.T) {
+	t.Parallel()
+	for _, commits := range []time.Duration{time.Second, -4 * time.Second} {
+		t.Run(commits.String(), func(t *testing.T) {
+			t.Parallel()
+			o := generate.Region(generate.Peak)
+			o.Seed, o.Cloudlets, o.Districts, o.ReportsPerHour, o.Duration, o.Dark, o.Faulty, o.Fitful = 5, 30, 25, 18_000, 3*epoch, 0, 0, 0
+			s := withDistricts(t, o)
+			s.AllBusy, s.LearnCommits = true, commits
+			for i := range s.Fleet.Producers {
+				if p := &s.Fleet.Producers[i]; i%10 == 0 {
+					p.Kbps, p.RTTMs, p.UplinkID = 22, 1800, ""
+				}
+				s.Fleet.Producers[i].Loss = 0
+			}
+			dead := s.Fleet.Producers[1].ID
+			s.Faults = []workload.Fault{{AtS: 3*epoch.Seconds() - 5, ForS: 60, Producer: dead, Fault: workload.Cut}}
+			result := mustRun(t, s)
+			for n := range int64(3) {
+				first := inEpoch(s, result, n)[0]
+				isOnlyDead := len(first.Missing) == 1 && first.Missing[0].ID == dead && first.Missing[0].Reason == ranking.Unreachable
+				if n < 2 && !first.Complete || n == 2 && !isOnlyDead || delay(first) > 7*time.Second-commits {
+					t.Errorf("epoch %d lacks %v after %v: %s", n, first.Missing, delay(first), first.Effort.Timeline())
+				}
+				t.Log(delay(first))
 			}
 		})
 	}

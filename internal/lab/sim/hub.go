@@ -217,6 +217,10 @@ func (h *hub) turn() {
 			h.finishAfter(took, proposal)
 			return
 		}
+		if at := w.settings.End(proposal.Step.Epoch).Add(-w.LearnCommits); w.LearnCommits != 0 && proposal.Step.Type == ranking.Learn && at.After(w.now) {
+			h.commitAt(at, proposal)
+			break
+		}
 		h.commit(proposal)
 	}
 	if w.Rehearsed != nil {
@@ -247,6 +251,17 @@ func (h *hub) finishAfter(took time.Duration, p *rounds.Proposal) {
 			h.commit(p)
 		}
 		h.turn()
+	})
+}
+
+// commitAt leaves the hub at work meanwhile.
+func (h *hub) commitAt(at time.Time, p *rounds.Proposal) {
+	began := h.coordinator
+	h.world.at(at, func() {
+		if h.coordinator == began {
+			h.commit(p)
+			h.turn()
+		}
 	})
 }
 

@@ -37,6 +37,8 @@ type Scenario struct {
 	Background time.Duration
 	// Learning and Ranking, if set, are how long a hub that is short of CPU takes for each Learn, and for an epoch's first ranking.
 	Learning, Ranking time.Duration
+	// LearnCommits, if set, is how long before its epoch's end each Learn is committed at the earliest, as when its entry fills the line to the other hubs.
+	LearnCommits time.Duration
 
 	// AllBusy has no cloudlet offer to send its votes. Switching is the chance, at each hello and each epoch, that the hub chooses against a link's bytes.
 	AllBusy   bool
