@@ -1,6 +1,9 @@
 package rounds
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A hub that has just started waits for its cloudlets, so that a restart does not
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
@@ -53,6 +56,10 @@ func (c *Coordinator) gather(epoch int64) {
 			lacked++
 		}
 	}
+	if c.awaitsSwitch(epoch) {
+		c.noteOwnLine(c.now)
+		return
+	}
 	if linked > g.linked {
 		// A fleet that notices a new leader late does so all at once, so a late
 		// first link renews half of the wait.
@@ -90,6 +97,19 @@ func (c *Coordinator) gather(epoch int64) {
 	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(atLeast))) {
 		g.from = time.Time{}
 	}
+}
+
+// awaitsSwitch reports whether some cloudlet is still being heard on its way into an operation that the hub has just begun. Each must link,
+// be told, start again and link once more. That takes eight round trips, and is the hub's doing.
+func (c *Coordinator) awaitsSwitch(epoch int64) bool {
+	const longestSilence, longestSwitch = 4 * time.Second, 20 * time.Second
+	if isFirstStep := c.steps == 0 && c.state.Epoch > 0 && !c.config.CutOff; !isFirstStep || c.reached(c.startedAt.Add(longestSwitch)) {
+		return false
+	}
+	return slices.ContainsFunc(c.peers, func(p *peer) bool {
+		link := c.config.Link(p.ID)
+		return p.link == nil && p.serves(epoch) && link.WasHeard && !c.reached(c.now.Add(longestSilence-link.SilentFor))
+	})
 }
 
 // fellSilentAtTheCut reports whether a cloudlet has not been heard since an epoch's end, although a live one would have been:
