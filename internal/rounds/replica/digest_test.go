@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
 	"crest/internal/model/ranking"
+	"crest/internal/step/feature"
 	"crest/internal/step/tally"
 )
 
@@ -40,5 +42,21 @@ func change(v reflect.Value) {
 		change(v.Index(0))
 	default:
 		change(v.Field(0))
+	}
+}
+
+func BenchmarkDigest(b *testing.B) {
+	for _, votes := range []uint64{50, 500} {
+		window := &tally.Window{Cuts: ranking.Cuts{Earlier: []uint64{0}, Cut: votes}}
+		for seq := range votes {
+			v := tally.Vote{Seq: seq + 1, Reporter: seq << 40}
+			v.Phrases = []*feature.Phrase{{Text: "Pelican Bridge"}}
+			window.Votes = append(window.Votes, v)
+		}
+		b.Run(fmt.Sprint(votes), func(b *testing.B) {
+			for b.Loop() {
+				Digest(window)
+			}
+		})
 	}
 }
