@@ -9,4 +9,4 @@
   - A stand-in that has panicked twice is not made again for 24 epochs.
 - **Tests:** `calls.TestAnEntryThatPanicsTheSorterStillGivesItsRowsAtEveryStart`, `contain.TestAPanicOnAnotherGoroutineIsReturnedAndCountedOnce`.
 - **Cost:** The other messages of that entry lose their households too, and a decision in it is not applied.
-- **Still open:** A panic in the ledger's `absorb` still ends the hub. It changes memory in place after the write, so there is no state to go on from. Most goroutines of the hub, cloudlet and link are still bare. A stand-in that has panicked still sends the results that it had made.
+- **Still open:** The ledger's `absorb` was [mended later](bug-panic-in-absorb-ends-every-hub.md). Most goroutines of the hub, cloudlet and link are still bare. A stand-in that has panicked still sends the results that it had made.

@@ -111,10 +111,10 @@ func (o operationMemory) last() keptFact[*beganFact] {
 	return o.began[len(o.began)-1]
 }
 
-// mayHaveRanked reports whether an epoch may have a ranking in an ended operation. After a switch by an earlier release, which has no Former, none counts.
+// mayHaveRanked reports whether an epoch may have a ranking in an ended operation.
 func (o operationMemory) mayHaveRanked(epoch int64, s rules.Settings) bool {
 	began := o.last().Fact
-	return began != nil && began.Former != nil && epoch <= began.Used.Epoch && epoch < s.EpochOf(o.held.Time())
+	return began != nil && epoch <= began.Used.Epoch && epoch < s.EpochOf(o.held.Time())
 }
 
 func (o operationMemory) isFollowedBy(cloudlet string) bool {

@@ -210,7 +210,7 @@ func (m *memory) checkStep(s *ranking.Step, f *publishedFact) (err error) {
 			return fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
 		}
 	}
-	if s.Index != index || s.Revision != revision {
+	if s.Index != index || s.Revision != revision && (s.Type == ranking.Learn || !m.isNextToAnEarlierRelease(s)) {
 		return fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
 			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
 	}
@@ -243,6 +243,16 @@ func (m *memory) nextRevision(epoch int64) int {
 		return m.leastRevision(epoch)
 	}
 	return max(m.published[steps[len(steps)-1]-1].Revision+1, m.leastRevision(epoch))
+}
+
+// isNextToAnEarlierRelease reports whether a ranking has the number that the release which made the last switch would have given it.
+// That passed over no ended operation's revisions, and its entries must keep their verdicts. This release proposes no such number.
+func (m memory) isNextToAnEarlierRelease(s *ranking.Step) bool {
+	if began := m.operations.last().Fact; began == nil || began.Former != nil {
+		return false
+	}
+	m.operations.began = nil
+	return s.Revision == m.nextRevision(s.Epoch)
 }
 
 // editionOf finds a step's rules. A revision or a late epoch may follow any

@@ -18,11 +18,15 @@ func TestAnEpochThatIsRankedAgainAfterASwitchGetsANewRevision(t *testing.T) {
 		orFail(t, l.Begin(ledger.Beginning{Operation: next, Calls: calls}))
 		orFail(t, l.Close())
 		l = lt.Open(t, dir)
-		if least := l.LeastRevision(lt.Epoch); least > 1 != isOfThisRelease {
+		if least := l.LeastRevision(lt.Epoch); least == 1 {
 			t.Errorf("after a switch by this release (%t), the epoch's next ranking is revision %d", isOfThisRelease, least)
 		}
 		if least := l.LeastRevision(lt.Epoch + 1); least != 1 {
 			t.Errorf("an epoch that was never ranked begins at revision %d", least)
+		}
+		// The log may hold such a step of the release that made the switch.
+		if err := l.Commit(lt.Next(l, lt.Epoch, "Pelican Bridge")); (err != nil) != isOfThisRelease {
+			t.Errorf("after a switch by this release (%t), another revision 1 gets %v", isOfThisRelease, err)
 		}
 	}
 }
