@@ -4,10 +4,14 @@
 
 **How it showed.** In a drill, two hubs gave a real victim a boat, and got another's call from a cloudlet that was then lost. The third hub was recovered alone, and started the storm. The two returned, and logged that they could be turned off. The storm had one call without its boat, and lacked the other.
 
-**Cause.** What a parted ledger holds of an ended drill was left out as a whole. That rule is older than the one by which a victim can say that it is no drill.
+The tester then showed the same with no drill: a call was carried on, its first operation was purged, and the returning hubs' assignment of a boat was dropped unlisted.
 
-**Fix.** The choice is made for each message, as at a switch. A message comes back if either ledger knows it or its sender to be real. A decision comes back as far as it is about such messages.
+**Cause.** What a parted ledger holds of an ended drill, or of a purged operation, was left out as a whole. That rule is older than the one by which a victim can say that it is no drill, and it overlooked carried calls.
 
-**Test.** `ledger.TestADrillsRealVictimsComeBackFromAPartedLedger`, which failed before. The neighbouring property test now notes that its cloudlet has followed each operation. Without that, its actors' pleas are rightly real.
+**Fix.** The choice is made for each message, as at a switch. A message counts if the running operation holds it, or if either ledger of a drill knows it or its sender to be real. A decision comes back as far as it is about such messages.
 
-**Cost.** Both ledgers' journals of that drill are read once more.
+**Test.** `ledger.TestADrillsRealVictimsComeBackFromAPartedLedger` and `ledger.TestADecisionOnACarriedCallComesBackThoughItsOperationIsPurged`, which failed before. The neighbouring property test now notes that its cloudlet has followed each operation. Without that, its actors' pleas are rightly real.
+
+**Cost.** The running journal, and both ledgers' journals of that drill, are read once more.
+
+**Left.** A call that only the shut-out hubs hold, of a real operation that the others have purged, does not come back.

@@ -68,8 +68,11 @@ func Recover(dir, self string, hubLedger *ledger.Ledger, w *witness.Witness) (er
 	})
 }
 
+// AsideLogPrefix begins the name of a folder that holds a damaged log.
+const AsideLogPrefix = "replaced-log-"
+
 func setLogAside(dir string, w *witness.Witness, damage error) error {
-	aside, err := os.MkdirTemp(dir, "replaced-log-")
+	aside, err := os.MkdirTemp(dir, AsideLogPrefix)
 	if err == nil {
 		err = Found(w)
 	}

@@ -55,8 +55,8 @@ type parting struct {
 	lost, kept *Ledger
 	// running is the ledger that takes the decisions. It is kept, unless that operation has ended or never began there.
 	running *Ledger
-	// realInDrill has the keys of the real messages, if that operation is a drill which the hubs do not run. Else it is nil.
-	realInDrill map[uint64]bool
+	// chosen, unless nil, has the keys of the only messages of that operation that belong in the running one.
+	chosen map[uint64]bool
 	// sharedSteps and lastChange are how far both had come at the fork. No event that was ranked by then is above lastEvent.
 	sharedSteps int
 	lastChange  uint64

@@ -101,7 +101,7 @@ func (l *Ledger) regainOperation(parted *Ledger, o operation.Operation, trust Tr
 	p := &parting{lost: lost, kept: kept, running: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
 	shared, err := p.findFork()
 	if err == nil {
-		err = p.findRealMessages()
+		err = p.chooseMessages()
 	}
 	if err == nil {
 		err = p.regainMessages(shared)

@@ -196,3 +196,30 @@ func TestADrillsRealVictimsComeBackFromAPartedLedger(t *testing.T) {
 		}
 	})
 }
+
+func TestADecisionOnACarriedCallComesBackThoughItsOperationIsPurged(t *testing.T) {
+	s := &sides{t: t, dirs: [2]string{t.TempDir(), t.TempDir()}, epoch: lt.Epoch}
+	s.open(lostSide)
+	s.open(keptSide)
+	s.rank(lostSide, keptSide)
+	at := lt.During(s.epoch)
+	var pleas, decisions []*call.Entry
+	for i, name := range []string{"carried", "left behind"} {
+		origin := report.OriginID{Producer: "p0", Boot: 1, Counter: uint64(i + 1)}
+		plea := call.Call{Key: call.KeyOf(origin), Origin: origin, Seq: origin.Counter, Received: at}
+		d := &call.Decision{By: "ops", Note: name, Effect: call.Effect{Key: uint64(i + 1)}}
+		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: plea.Key})
+		pleas, decisions = append(pleas, &call.Entry{At: at, Quotes: []*call.Quote{call.QuoteOf("p0", plea)}}), append(decisions, &call.Entry{At: at, Decision: d})
+		must(s.on(lostSide, keptSide).AddCalls(pleas[i]))
+	}
+	for _, e := range decisions {
+		must(s.on(lostSide).AddCalls(e))
+	}
+	s.begin(false, keptSide)
+	must(s.on(keptSide).AddCalls(pleas[0]))
+	must(0, s.on(keptSide).Purge(0, "Ana", lt.During(s.epoch)))
+	must(s.on(keptSide).Regain(s.ledgers[lostSide]))
+	if held, _ := traces(s.ledgers[keptSide]); !slices.Contains(held, "carried") || slices.Contains(held, "left behind") {
+		t.Errorf("the next operation holds %q", held)
+	}
+}

@@ -25,7 +25,7 @@ func (s *Service) Erase(list operation.List) error {
 	if waiting, _ := os.ReadDir(filepath.Join(dir, partedDir)); len(waiting) > 0 { // Most hubs have no such folder.
 		return errors.New("the decisions of a ledger that was set aside have yet to be brought back")
 	}
-	doomed := []string{filepath.Join(dir, consensus.BackupFile), filepath.Join(dir, calls.GivenDir)}
+	doomed := []string{filepath.Join(dir, consensus.BackupFile), filepath.Join(dir, calls.GivenDir), filepath.Join(dir, stagingDir)}
 	if t := s.ownTrace(0); t == nil || t.Operation != list.Running().ID {
 		doomed = append(doomed, filepath.Join(s.Config.Witness, traceFile))
 	}
@@ -38,7 +38,8 @@ func (s *Service) Erase(list operation.List) error {
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		at, notAside := time.Parse(asideLayout, strings.TrimSuffix(entry.Name(), "-ledger"))
-		if notAside == nil && mayHoldAny(path, at, list.Purged()) {
+		isDoomedLog := strings.HasPrefix(entry.Name(), consensus.AsideLogPrefix) && mayHoldAny(dir, time.Time{}, list.Purged())
+		if isDoomedLog || notAside == nil && mayHoldAny(path, at, list.Purged()) {
 			doomed = append(doomed, path)
 		}
 	}
@@ -55,7 +56,7 @@ func (s *Service) Erase(list operation.List) error {
 	return durable.WriteFile(filepath.Join(dir, erasedFile), erased)
 }
 
-// mayHoldAny reports whether a folder that was set aside at some time may have anything of some operations.
+// mayHoldAny reports whether a folder that was set aside at some time may have anything of some operations. A zero time is now.
 func mayHoldAny(aside string, at time.Time, ids []operation.ID) bool {
 	const clockError = time.Hour
 	var erased []operation.ID
@@ -63,6 +64,6 @@ func mayHoldAny(aside string, at time.Time, ids []operation.ID) bool {
 		_ = json.Unmarshal(data, &erased) // Then none counts as erased.
 	}
 	return slices.ContainsFunc(ids, func(id operation.ID) bool {
-		return !slices.Contains(erased, id) && at.After(id.Time().Add(-clockError))
+		return !slices.Contains(erased, id) && (at.IsZero() || at.After(id.Time().Add(-clockError)))
 	})
 }

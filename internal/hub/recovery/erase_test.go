@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	_ "crest/internal/base/seeded"
+	"crest/internal/hub/consensus"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
 	"crest/internal/model/operation"
@@ -49,4 +50,22 @@ func TestAPurgeDeletesOnlyTheFoldersThatMayHoldItsOperation(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAPurgeDeletesADamagedLogAndAnUnfinishedRestore(t *testing.T) {
+	s := &Service{Config: &config.Hub{Dir: t.TempDir(), Witness: t.TempDir()}, Ledger: lt.Open(t, t.TempDir())}
+	list := operation.List{{}, {ID: 1}}
+	list[0].Purged.At = 2
+	isLeftAfterErasing := func(name string) bool {
+		must(0, os.Mkdir(filepath.Join(s.Config.Dir, name), 0o700))
+		must(0, s.Erase(list))
+		_, err := os.Stat(filepath.Join(s.Config.Dir, name))
+		return err == nil
+	}
+	if isLeftAfterErasing(consensus.AsideLogPrefix+"1") || isLeftAfterErasing(stagingDir) {
+		t.Error("it is still there")
+	}
+	if !isLeftAfterErasing(consensus.AsideLogPrefix + "2") {
+		t.Error("a log from after the purge is gone")
+	}
 }
