@@ -14,11 +14,3 @@ func TestAnUnlistedTownAfterHerAddressGivesACallerNoSecondRow(t *testing.T) {
 	}
 	knownbug.Always(t, "word-beside-an-address-parts-it", wrong)
 }
-
-func TestAHouseNumberWithAStrokeIsNearItsNeighbour(t *testing.T) {
-	var wrong error
-	if _, scenes := newSceneBoard(t).plead(pleasFor[0]("12 Elm Street"), pleasFor[0]("12/B Elm Street")); len(scenes[1].Nearby) == 0 {
-		wrong = errors.New("no scene is near 12/B")
-	}
-	knownbug.Always(t, "stroke-hides-a-house-number", wrong)
-}

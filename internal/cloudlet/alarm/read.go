@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/operation"
 	"crest/internal/model/plight"
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 	"crest/internal/model/scene"
 	"crest/internal/step/catalog"
@@ -158,7 +159,7 @@ func keyOf(c *call.Call) uint64 {
 func (r reader) call(got *reading, says call.Word) call.Call {
 	content, c := &got.Report, unread(&got.Saved)
 	c.Says, c.Where, c.Indirect = says, r.whereOf(&got.Features), got.Source == feature.Gazetteer || got.Meant
-	c.Plight = c.Plight.With(got.Plight)
+	c.Plight, c.SenderAt = c.Plight.With(got.Plight), r.outweighedPin(got)
 	unsureTime := c.Slack > 0 || !got.SavedBy.IsZero()
 	c.MayBeStale = unsureTime && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
@@ -191,6 +192,30 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
 	return c
+}
+
+// outweighedPin returns the position that a report's sender gave, if a listed place has put the report far from it. Otherwise it is zero.
+// A phone at the cloudlet says nothing that the call does not, unless its sender has chosen "here".
+func (r reader) outweighedPin(got *reading) geo.Point {
+	const slack = 3 // times the stated errors
+	if got.Source != feature.Gazetteer {
+		return geo.Point{}
+	}
+	site, pin := r.Rules.Site(r.producer), got.Report.Location
+	at, errorM := geo.Point{}, int64(call.SceneM)
+	switch {
+	case got.Report.Here && site != nil && !got.Report.Relayed && !got.Report.CarriedTo(r.producer):
+		at = *site
+	case pin != nil && geo.OnEarth(pin.Lat, pin.Lon):
+		at, errorM = geo.FromDegrees(pin.Lat, pin.Lon), max(errorM, int64(min(pin.AccuracyM, position.ReachM)))
+		if site != nil && !got.Report.Relayed && site.Distance(at) <= r.Rules.Settings.SiteM {
+			return geo.Point{}
+		}
+	}
+	if at.Distance(got.Place) <= int64(got.PrecisionM)+slack*errorM {
+		return geo.Point{}
+	}
+	return at
 }
 
 // match returns the index of a report's event, or -1. A call that matching panics on has none, and so its own row.

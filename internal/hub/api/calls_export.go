@@ -218,6 +218,9 @@ func labelOf(p calls.Past) (label string) {
 	if p.Says == call.TakenBack.String() {
 		label += "[taken back] "
 	}
+	if from := p.SenderAt; from != nil {
+		label += fmt.Sprintf("[sent from %s, %s] ", degrees(from.Lat), degrees(from.Lon))
+	}
 	return label
 }
 

@@ -56,6 +56,9 @@ func (s *server) markerOfCall(row *calls.Row) marker {
 	if at == nil || row.AtCloudlet {
 		name, remarks = name+", POSITION UNKNOWN", remarks+" Any mark is only at the cloudlet that took it."
 	}
+	if from := row.SenderAt; from != nil {
+		remarks += fmt.Sprintf(" Its words put it here, but its sender was at %s, %s.", degrees(from.Lat), degrees(from.Lon))
+	}
 	if site := s.newestRules().Site(row.Home()); at == nil && site != nil {
 		lat, lon := site.Degrees()
 		at, radiusM = coarse(&ranking.Location{Lat: lat, Lon: lon}), unknownM

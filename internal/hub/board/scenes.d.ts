@@ -16,6 +16,7 @@ interface Scene {
   location: Position | null;
   precision_m?: number;
   at_cloudlet?: boolean;
+  sender_at?: Position;
   producer: string;
   district?: string;
   urgency: number;

@@ -142,6 +142,8 @@ type Place struct {
 	// AtCloudlet means that Location is only where the sender reported from.
 	AtCloudlet bool   `json:"at_cloudlet,omitempty"`
 	Name       string `json:"place,omitempty"`
+	// SenderAt is where the sender's phone was, if a place in the text has put the call far from there.
+	SenderAt *ranking.Location `json:"sender_at,omitempty"`
 }
 
 // Past is a message or a decision.
@@ -319,6 +321,9 @@ func messageOf(m *scene.Message) *Message {
 	}
 	if shown.Name = m.Place; m.PrecisionM > 0 {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = locationOf(m.At), int64(m.PrecisionM), m.AtSite
+	}
+	if m.SenderAt != (geo.Point{}) {
+		shown.SenderAt = locationOf(m.SenderAt)
 	}
 	return shown
 }

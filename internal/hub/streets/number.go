@@ -10,7 +10,7 @@ import (
 // A fraction after a number makes another house. A letter may do so too, or name a door of the house with that number.
 const (
 	fraction = `(?: ?[½¼¾]|[ -][13]/[24]|\.5| ?(?i:bis)\b)`
-	letter   = `-?[A-Za-z]`
+	letter   = `[-/]?[A-Za-z]`
 )
 
 var (
@@ -24,7 +24,7 @@ var (
 const anyLetter = "+"
 
 func exactNumber(number, part string) string {
-	return strings.TrimSpace(number + " " + strings.ToLower(oneSpelling.Replace(part)))
+	return strings.TrimSpace(number + " " + strings.ToLower(oneSpelling.Replace(strings.TrimPrefix(part, "/"))))
 }
 
 func isLetter(part string) bool { return oneLetter.MatchString(part) }

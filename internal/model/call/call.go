@@ -206,6 +206,8 @@ type Where struct {
 	PrecisionM int32     `json:"precision_m,omitempty"`
 	// AtSite means that the pin is the cloudlet's own site, where the sender may only have fled to.
 	AtSite bool `json:"at_site,omitempty"`
+	// SenderAt, unless zero, is where its sender's phone was, if a listed place in the text has put the call far from there. That reading may be wrong.
+	SenderAt geo.Point `json:"sender_at,omitzero"`
 	// Place is an address or a name, as written. House is the address, normalised,
 	// and Name that of one building or site. A street or a district holds many scenes, and is no Name.
 	Place string `json:"place,omitempty"`

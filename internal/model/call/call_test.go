@@ -38,7 +38,7 @@ func FuzzMessages(f *testing.F) {
 	batch := &Batch{Through: Mark{4, 99}, Done: []uint64{6, 900}, Top: Mark{900, 7}, Parted: true, Calls: []Call{{Seq: 1, Key: 1, Waited: time.Second, MayBeStale: true}, ofBoot(7), ofBoot(9), {
 		Seq: 6, Key: 5, Received: time.UnixMilli(1e12).UTC(), Says: Corrected, Corrects: 3, Reporter: "r", Text: "t", Contact: "c", Kind: "k",
 		Plight: plight.Plight{Signs: plight.Trapped, People: 64, WaterCm: 130}, HasPhotos: true,
-		Where: Where{geo.Point{Lat: -1, Lon: 2}, 20, true, "p", "h", "n", "3b", "2nd"}, Event: 8, Crowd: true, Ticked: true, Flood: true, More: 2, Others: 1,
+		Where: Where{geo.Point{Lat: -1, Lon: 2}, 20, true, geo.Point{Lat: 5, Lon: -6}, "p", "h", "n", "3b", "2nd"}, Event: 8, Crowd: true, Ticked: true, Flood: true, More: 2, Others: 1,
 		Named: []report.OriginID{ofBoot(3).Origin, ofBoot(1).Origin}, Nameless: []report.OriginID{{Producer: "p2", Counter: 8}},
 	}}}
 	cursor := &Cursor{Reread: Mark{5, 6}, OldThrough: 3, OldBefore: time.UnixMilli(1e12).UTC()}

@@ -53,6 +53,7 @@ const (
 	overtakenBit
 	handledBit
 	pleaChanceBit
+	senderAtBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -164,6 +165,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
 		c.WasLate, len(c.Ends) > 0, c.WasOfSender, c.WasVague, c.WasUncounted, c.WasOfOther, c.WasOvertaken, c.Handled, c.PleaChance > 0,
+		c.SenderAt != geo.Point{},
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -203,6 +205,10 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		step(f, placeField, int64(c.At.Lon-last.At.Lon))
 		last.At = c.At
 	}
+	if flags&senderAtBit != 0 {
+		w.Int(int64(c.SenderAt.Lat - c.At.Lat))
+		w.Int(int64(c.SenderAt.Lon - c.At.Lon))
+	}
 	if c.Event != 0 {
 		choice(f, eventField, c.Event)
 	}
@@ -227,7 +233,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*pleaChanceBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*senderAtBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
@@ -275,6 +281,12 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 			r.Fail()
 		}
 		last.At = c.At
+	}
+	if flags&senderAtBit != 0 {
+		c.SenderAt = geo.Point{Lat: c.At.Lat + int32(r.Int()), Lon: c.At.Lon + int32(r.Int())}
+		if !geo.OnEarth(c.SenderAt.Degrees()) {
+			r.Fail()
+		}
 	}
 	if flags&eventBit != 0 {
 		c.Event = choice(f, eventField, 0)

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -95,6 +96,9 @@ func (r *reading) readAddress(i int, placed bool) (a address, ok bool) {
 			return a, true
 		}
 	}
+	if a, ok = r.strokedHouse(i, placed); ok {
+		return a, true
+	}
 	s, ok := r.cornerStreet(i)
 	if !ok {
 		return a, false
@@ -107,10 +111,23 @@ func (r *reading) readAddress(i int, placed bool) (a address, ok bool) {
 
 const maxHouseDigits = 6
 
+// strokedNumber is shorter than a phone's. A date, a time and a range of counts look like one, so it needs more signs than a plain number.
+var strokedNumber = regexp.MustCompile(`^[1-9]\d{0,3}[-/]\d{1,3}$`)
+
+// strokedHouse reads "45-12 Queens Boulevard" and "177/2 Elm Street".
+func (r *reading) strokedHouse(i int, placed bool) (a address, ok bool) {
+	t := &r.tokens[i]
+	if t.class != stop || len(t.raw) > maxHouseDigits+1 || !placed && !t.opens || !strokedNumber.MatchString(t.raw) {
+		return a, false
+	}
+	a, ok = r.numberFirst(i, placed)
+	return a, ok && a.street.sort != "" && (placed || r.next(a.to) == nobody)
+}
+
 // numberFirst reads a house whose number is token i.
 func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	t, before := &r.tokens[i], r.before(i)
-	if len(t.raw) > maxHouseDigits || t.gap == joined && before != nobody || before.own.class == number && len(t.raw) == maxLooseDigits ||
+	if len(t.raw) > maxHouseDigits && t.class != stop || t.gap == joined && before != nobody || before.own.class == number && len(t.raw) == maxLooseDigits ||
 		before.class == facility && (before.streetSort() == "route" || before.leads() || r.before(i-1).class == stop && len(t.raw) < 3) {
 		return a, false
 	}
@@ -169,10 +186,19 @@ func (r *reading) houseOnNamedStreet(i int, placed bool) (a address, ok bool) {
 
 // pastNumbersPart returns i, or the next token if token i is a fraction or a letter of a house's number. "33-A" is at 33.
 func (r *reading) pastNumbersPart(i int) int {
-	if part := r.next(i); len(part.raw) == 3 && part.raw[1] == '/' || part.gap == joined && len(part.raw) == 1 || r.repeatsNumber(i) {
+	if part := r.next(i); len(part.raw) == 3 && part.raw[1] == '/' || part.gap == joined && len(part.raw) == 1 || r.repeatsNumber(i) || r.followsAStroke(i) {
 		return i + 1
 	}
 	return i
+}
+
+// followsAStroke reports whether token i is the letter of "12/B Elm Street". In "12/B Street" it is a street's name.
+func (r *reading) followsAStroke(i int) bool {
+	if i >= len(r.tokens) || i == r.inBox {
+		return false
+	}
+	t := &r.tokens[i]
+	return t.and && t.gap == edge && len(t.raw) == 1 && directions[t.own.text] == "" && r.next(i+1) != nobody && r.next(i+1).streetSort() == ""
 }
 
 // repeatsNumber reports whether token i is the "bis" of "7 bis rue Pasteur".

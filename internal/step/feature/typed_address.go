@@ -8,7 +8,7 @@ import (
 )
 
 // People tick "here" because they are here, and then type where the trouble is. A crew that is sent to the station misses the house.
-// So the tick holds only if nothing typed may be an address, in whatever country's form. No reader can tell "Cot 14" from
+// So the tick holds only if nothing typed may be an address, in whatever country's form, or a name. No reader can tell "Cot 14" from
 // "Delmas 33", so a tick that yields is not lost: failing a better position, the report has the station's, marked as only its sender's.
 
 // stationSorts are the sorts of building that a cloudlet stands in, so their names may be its own.
@@ -60,21 +60,57 @@ func (t *token) mayName() bool {
 	return !isDigit(t.raw[0]) && (t.own.class == unknown && t.own.formOf == nil && !t.own.isUnit || t.listed)
 }
 
-// typesAnotherPlace reports whether the report has an address, or its place box a street or a name that need not be the station's.
+// typesAnotherPlace reports whether the report has an address, or words for a place that need not be the station.
+// Only a plea's story is looked through for those: other reports tell of the town's troubles from wherever their senders are.
 func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 	box := r.tokens[r.inBox:]
 	if r.typesAddress(f) || slices.ContainsFunc(box, func(t token) bool { return t.streetSort() != "" }) {
 		return true
 	}
+	isAway := func(h hit) bool {
+		return site.Distance(r.gazetteer.At(h.place)) > int64(r.gazetteer.extent(h.place))+nearM
+	}
 	for _, h := range r.hits {
 		if h.from >= r.inBox && !h.ambiguous {
-			return site.Distance(r.gazetteer.At(h.place)) > int64(r.gazetteer.extent(h.place))+nearM
+			return isAway(h)
 		}
 	}
-	mayBeTheStation := r.boxIsARoom() || slices.ContainsFunc(box, func(t token) bool { return t.class == facility && slices.Contains(stationSorts, t.as.key) })
-	names := slices.DeleteFunc(slices.Clone(box), func(t token) bool { return !t.mayName() })
-	return !mayBeTheStation && (len(names) > 1 || len(names) == 1 && names[0].shape != lower) // One small word is a room that the lexicon lacks.
+	if len(box) > 0 || !f.Danger {
+		return !r.boxIsOfTheStation()
+	}
+	if scene, listed := r.listedScene(Where{&site, r.fleet}); listed {
+		return isAway(scene) && !r.isHere(scene)
+	}
+	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.placedAt(c.from) }
+	return len(r.hits) == 0 && slices.ContainsFunc(r.candidates, isUnlisted)
 }
+
+// boxIsOfTheStation reports whether each word of the place box is one for a station or a part of it. Any other may be a name, however
+// everyday it is: "Ninth Ward". A number, or a word such as "main", may pick a room, but it would pick another school.
+func (r *reading) boxIsOfTheStation() bool {
+	var hasPart, hasSort, picks bool
+	for i := r.inBox; i < len(r.tokens); i++ {
+		t := &r.tokens[i]
+		switch w := t.own; {
+		case slices.Contains(rooms, w.text), slices.Contains(stationParts, w.text), w.topic == "room", w.topic == "perch", w.isUnit && w.text != "trailer":
+			hasPart = true
+		case t.class == facility && slices.Contains(stationSorts, t.as.key):
+			hasSort = true
+		case isDigit(t.raw[0]), len(w.text) == 1, t.class == modifier, slices.Contains(pickingParts, w.text):
+			picks = true
+		case t.class != link && w.cue&(cueIdle|cuePlace) == 0 && !slices.Contains(pointing, w.text):
+			return false
+		}
+	}
+	return !picks || hasPart && !(hasSort && r.tokens[len(r.tokens)-1].class == facility)
+}
+
+var (
+	// stationParts may also be in names, so they are none of the rooms.
+	stationParts = strings.Fields("parking table desk court row bed tent line exit gate elevator wing level piso")
+	pickingParts = strings.Fields("main second back front side rear upper lower ground top mens womens boys girls basketball")
+	pointing     = slices.Concat(hereWords, thisWords, stressedBefore, stressedAfter, strings.Fields("inside outside adentro afuera next"))
+)
 
 // IsRelative reports whether a word in lower case is one such as "mother".
 func IsRelative(word string) bool { return slices.Contains(relatives, word) }

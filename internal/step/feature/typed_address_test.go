@@ -27,7 +27,7 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 	for _, box := range []string{"Elm Street", "Ri Lamarre", "the blue house behind Thibault bakery"} {
 		check(report.Report{Text: "We are trapped", Place: box}, false, false)
 	}
-	for _, box := range []string{"", "here", "gym", "room 4", "second floor", "the cafeteria", "cot 12", "back door", "parking lot", "Ibis Elementary School", "baño", "3rd floor bathroom"} {
+	for _, box := range []string{"", "here", "gym", "room 4", "second floor", "the cafeteria", "cot 12", "back door", "parking lot", "the school", "school gym", "Main Lobby", "in this shelter", "baño", "3rd floor bathroom"} {
 		check(report.Report{Text: "A man is not breathing", Place: box}, true, false)
 	}
 	for _, room := range rooms {
@@ -37,10 +37,14 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 		check(report.Report{Text: "A child is unconscious", Place: box}, true, false)
 	}
 	for _, box := range []string{"Pellam", "Chapel Street", "Thibault Cafeteria", "Courtyard Motel", "Sanctuary Apartments", "Atrium Hotel", "The Sanctuary trailer park",
-		"Courtyard", "Cafeteria Lolita", "Foyer Apartments", "Stage Coach", "Sanctuary Cove", "Courtyard Inn"} {
+		"Courtyard", "Cafeteria Lolita", "Foyer Apartments", "Stage Coach", "Sanctuary Cove", "Courtyard Inn",
+		"Ibis Elementary School", "Thibault School", "thibault", "Ninth Ward", "ninth ward", "Chapel Hill", "First Church", "North School", "the high school", "Shelter 2"} {
 		check(report.Report{Text: "A child is unconscious", Place: box}, false, false)
 	}
-	for _, text := range []string{"Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
+	for _, text := range []string{"A child is unconscious at Thibault School", "My son is trapped at the Ibis Motel"} {
+		check(report.Report{Text: text}, false, false)
+	}
+	for _, text := range []string{"A child is unconscious in the gym", "Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
 		check(report.Report{Text: text}, true, false)
 	}
 }

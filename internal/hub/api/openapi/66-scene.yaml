@@ -34,6 +34,7 @@
         location: *maybeAt
         precision_m: *integer
         at_cloudlet: *boolean
+        sender_at: *maybeAt
         producer: *string
         district: *string
         urgency: *integer

@@ -115,6 +115,7 @@ function sceneCard(s) {
     !!s.said?.text && make("p", "", make("span", "mark", "New"), make("strong", "", make("q", "", isolated(s.said.text)))),
     s.reasons.length > 0 && make("p", "why", s.reasons.join(" · ")),
     at ? make("p", "", `${position(at)} ± ${(s.precision_m ?? 0).toLocaleString()} m · `, navigation(noBoard, s)) : make("p", "", "No position is known."),
+    !!s.sender_at && make("p", "", make("span", "mark", "Placed by its words"), `The sender was at ${position(s.sender_at)} · `, navigation(noBoard, { id: s.id, location: s.sender_at })),
     make("p", "facts",
       s.report === "arrived" && make("span", "mark ruled", "You have arrived"),
       s.report === "rescued" && make("span", "mark", "You reported a rescue. What is left here waits for a commander."),
