@@ -22,6 +22,7 @@ const (
 	// These remarks show a commander what the reader of the report does not get.
 	noRemark      = "Is a life in danger: "
 	unclearRemark = "Asked whether a life is in danger, and did not say no"
+	eitherRemark  = "This yes came after a commander's text, and may answer that"
 	// unclearSuffix ends the ID of the call that such a remark is on.
 	unclearSuffix = "-unanswered"
 )
@@ -114,14 +115,17 @@ func (d *Desk) turnOf(m message, told report.Report, writtenBy time.Time) turn {
 		i = len(open) - 1
 	}
 	asked := &open[i].Report
+	answersACommander := sent.answeredAt.After(sent.askedAt) && sent.answeredAt.Before(writtenBy)
 	if saysYes(told.Text, d.languageOf(asked)) {
+		if answersACommander {
+			told.Remarks = eitherRemark
+		}
 		if told.Danger = true; d.namesAnotherPlace(&told, asked) {
 			return turn{text: told} // It is a call by itself, since one row cannot be in two places.
 		}
 		return turn{text: restating(told, asked)}
 	}
 	precedesTheQuestion := isLater(asked, &told) || sent.askedAt.After(writtenBy) && wasAsked
-	answersACommander := sent.answeredAt.After(sent.askedAt) && sent.answeredAt.Before(writtenBy)
 	if asked.NoDanger || precedesTheQuestion || answersACommander {
 		return turn{text: told}
 	}

@@ -221,3 +221,22 @@ func TestNoTextSearchesTheLogAgain(t *testing.T) {
 		t.Errorf("%d of %d reports were read, and the yes is %+v", counted.scanned, log.Head(), yes.Report)
 	}
 }
+
+func TestAYesThatMayBeForACommanderSaysSo(t *testing.T) {
+	next := newPhones(t)
+	for _, hasWritten := range []bool{false, true} {
+		p := next()
+		_, saved, err := p.say(t.Context(), featuretest.Doubtful()[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if hasWritten {
+			p.answers = append(p.answers, call.Reply{To: []report.OriginID{saved[0].Origin.ID}, Text: "Can you get out?", Key: 1})
+			p.newTexter().textAll(t.Context(), p.answers, time.Now())
+		}
+		_, saved, err = p.say(t.Context(), "Yes")
+		if err != nil || len(saved) != 1 || !saved[0].Danger || (saved[0].Remarks == eitherRemark) != hasWritten {
+			t.Errorf("if a commander has written (%t), a yes is saved as %+v: %v", hasWritten, saved, err)
+		}
+	}
+}

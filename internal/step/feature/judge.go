@@ -50,6 +50,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if v.Danger && v.Scores[trained.Danger] < 0 && r.saysOnlyWhoAndWhere(inText) {
 		v.Danger = false
 	}
+	if v.Danger && r.isOnlyAName(inText) {
+		v.Trouble, v.Danger = false, false
+	}
 	if r.MissesCries {
 		v.Danger = v.Danger && r.explained && v.Scores[trained.Danger] > sureDanger
 	}

@@ -98,3 +98,13 @@ func (r *reading) saysOnlyWhoAndWhere(inText int) bool {
 	}
 	return len(r.tags) == 0
 }
+
+// isOnlyAName reports whether a text is one word that the lexicon has as a given name or the like, and that brings nothing else to mind.
+// A word that it lacks may be a cry in another language.
+func (r *reading) isOnlyAName(inText int) bool {
+	if inText != 1 || len(r.tags)+len(r.text.Pictures) > 0 || r.glossed.language != nil {
+		return false
+	}
+	w := r.tokens[0].own
+	return w.noun && w.sense == sense{} && !w.learnt(r.model).Evokes()
+}

@@ -71,3 +71,17 @@ func TestACryBesideAPerilOrInARunOnTextIsAPlea(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneNameIsNoCallAndALoneCryIs(t *testing.T) {
+	reader := feature.NewExtractor(rules.Default())
+	for _, name := range []string{"Ana", "Luis", "Maria", "María", "Linda"} {
+		if reader.Extract(&report.Report{Text: name}, nil).Danger {
+			t.Errorf("%q is a call", name)
+		}
+	}
+	for _, cry := range []string{"Sugar", "Socorro", "Anmwe", "Tulong", "Ana is trapped"} {
+		if !reader.Extract(&report.Report{Text: cry}, nil).Danger {
+			t.Errorf("%q is no call", cry)
+		}
+	}
+}

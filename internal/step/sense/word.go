@@ -228,5 +228,8 @@ func Group(text string) (symbol, topic string) {
 	return g.part, g.about
 }
 
+// Evokes reports whether the word is in one of the model's groups or fields, as "sugar" is in that of illness.
+func (w *Word) Evokes() bool { return w.symbol != 0 || len(w.fields) > 0 }
+
 // Familiar reports whether the model was taught the word.
 func (w *Word) Familiar() bool { return w.familiar }
