@@ -80,7 +80,7 @@ interface CallCounts { open: number; flood: number; acknowledged: number; closed
 interface CallDecision { state: Call["state"]; by: string; site?: string; note?: string; at: string; owner?: string; answer?: string }
 interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
-interface CallMessage extends Told { carried_from?: string; kind?: string; place?: string; contact?: string }
+interface CallMessage extends Told { carried_from?: string; sender_at?: Position; kind?: string; place?: string; contact?: string }
 interface CallPast extends CallMessage { says?: "danger" | "all-clear" | "taken-back" | "corrected" | "follow-up"; corrects?: boolean; filed_elsewhere?: boolean; replaced?: boolean; more?: number; decision?: CallDecision }
 interface CallsPage { calls: Call[]; edition: string; next?: string; counts: CallCounts; waiting: { producer: string; count: number }[] }
 

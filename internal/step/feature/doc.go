@@ -34,7 +34,7 @@
 // # Names and addresses
 //
 // `120 N Magnolia St`, `120 Magnolia` and `calle Magnolia #120` are one house. `120 S Magnolia St` and `120 Magnolia Ave` are
-// other houses. A road keeps its number, so `134 Co Rd 88` is not `134 Co Rd 15`.
+// other houses. `45-12` and `177/2` are numbers too. A road keeps its number, so `134 Co Rd 88` is not `134 Co Rd 15`.
 //
 // A corner is two streets in any order. A house also counts toward its street's event, unless a life is in danger. A flat's
 // number alone names no place, so the form asks where. Case, accents and Unicode form never matter. Listed places are also found

@@ -39,6 +39,7 @@
             at_cloudlet: {type: boolean, description: The location is only where the sender reported from.}
             reporter: {type: string, description: Never for a viewer.}
           carried_from: {type: string, description: "The cloudlet that the sender reached, if the message was carried to its producer."}
+          sender_at: {<<: *maybeAt, description: "Where the sender was, if a listed place in the text has put the call far from there. Never for a viewer."}
           kind: *string
           place: {type: string, description: An address or a name in the text.}
           contact: {type: string, description: Never for a viewer.}

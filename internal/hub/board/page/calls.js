@@ -232,10 +232,11 @@ const headsRow = (p, c) => isHead(p, c) && (!p.contact || p.contact === c.contac
 /** @param {CallDecision} d */
 const saysMore = (d) => !!(d.answer || d.note || d.report || d.undo);
 
-/** @param {Pick<CallMessage, "location" | "at_cloudlet" | "precision_m" | "carried_from" | "producer" | "place">} m */
+/** @param {Pick<CallMessage, "location" | "at_cloudlet" | "sender_at" | "precision_m" | "carried_from" | "producer" | "place">} m */
 export function whereOf(m) {
   const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${cloudletName(m.carried_from ?? m.producer)}`;
-  return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin);
+  const sender = !!m.sender_at && make("strong", "", ` by its words, but sent from ${position(m.sender_at)}`);
+  return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin, sender);
 }
 
 /**
