@@ -5,5 +5,5 @@
 - **Cause:** A room's word was no name anywhere, whatever stood beside it.
 - **Fix:** It is none only if the box has nothing else but a number. Words that may name a place by themselves, such as "Courtyard", are off the list.
 - **Cost:** "Main Lobby" yields again. Such a call still has the station's position, marked as only its sender's.
-- **Still open:** "Ninth Ward" and "Chapel Hill" are pinned at the station without that list too, since the lexicon has all their words. The mark is `here-beats-everyday-words`.
+- **Later:** "Ninth Ward" and "Chapel Hill" were pinned at the station without that list too, [until the rule was turned round](bug-here-beats-a-name.md).
 - **Test:** `feature.TestTheTickForHereOverridesNoTypedAddress`.

@@ -11,3 +11,5 @@
 **Tests.** `sms.TestATextAnswersTheLastThingThatItsPhoneWasSent`. It had demanded that such a yes make no call, and now demands that it make one.
 
 **Cost.** A yes to a commander's "Can you get out?" makes a needless call of a possible plea, as in the last release.
+
+**Later.** That call looked as if its sender had said that a life is in danger. The two yeses are the same bytes, so it stays a call, and now has a remark that the yes may answer the commander (`sms.TestAYesThatMayBeForACommanderSaysSo`).
