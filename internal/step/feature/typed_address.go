@@ -102,7 +102,8 @@ func (r *reading) boxIsOfTheStation() bool {
 			return false
 		}
 	}
-	return !picks || hasPart && !(hasSort && r.tokens[len(r.tokens)-1].class == facility)
+	endsInASort := hasSort && r.tokens[len(r.tokens)-1].class == facility
+	return !picks || hasPart && !endsInASort
 }
 
 var (
