@@ -22,6 +22,8 @@ type note struct {
 	ResumedAt int `json:"resumed_at,omitempty"`
 	// Branches has the ids, between spaces, of the forms that this one's changed words became when their posts broke off.
 	Branches string `json:"branches,omitempty"`
+	// Played has a print, between spaces, of each of the last texts that this form saved in a drill.
+	Played string `json:"played,omitempty"`
 	// Closed means that nobody can act as this form or this sender again.
 	Closed bool `json:"closed,omitempty"`
 	// Left means that someone has finished on this form's page. Back and Forward may load that link again.

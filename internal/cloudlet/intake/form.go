@@ -52,6 +52,9 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	switch {
 	case err != nil:
 		return h.again(&f, err)
+	case r.URL.Query().Get("do") == "" && h.repeatsADrill(&f):
+		f.branch()
+		return h.again(&f, errDrillOver)
 	case r.URL.Path == editPath:
 		status, form := h.edit(&f, r.URL.Query().Get("do") == "saved")
 		if unsent := f.Version == 0; unsent {
@@ -179,6 +182,9 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 		return past, store.Result{Err: err}
 	}
 	result := h.saveVersion(ctx, reporter, words, f, &past)
+	if result.Err == nil {
+		h.notePlayed(f)
+	}
 	if result.Err == nil && !f.interrupted {
 		h.amend(f.ID, func(n *note) { n.BrokeOff = false })
 	}
@@ -208,6 +214,8 @@ func problemOf(err error) page.Message {
 	switch {
 	case errors.Is(err, errEmpty):
 		return page.Empty
+	case errors.Is(err, errDrillOver):
+		return page.DrillOver
 	case errors.Is(err, errTooManyVersions):
 		return page.TooManyVersions
 	case errors.Is(err, store.ErrConflict):

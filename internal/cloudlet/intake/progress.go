@@ -51,11 +51,12 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 	}
 	reader, newest := h.currentReader(), &versions[0]
 	var origins []report.OriginID
+	correctsACall := false
 	for i := range versions {
 		r := &versions[i].Report
 		origins = append(origins, r.Origin.ID)
 		if addedByLog := r.Again || !r.ReplacedBy.IsZero(); !addedByLog && !(&history{versions: 1, newest: *newest}).says(wordsOf(*r)) {
-			newest = &versions[i]
+			newest, correctsACall = &versions[i], p.IsCall
 		}
 		p.IsCall = p.IsCall || !r.Withdraws && reader.getsARow(r)
 		p.IsPossiblePlea = p.IsPossiblePlea || !p.IsCall && reader.Extract(r, reader.where.Site).PleaChance > 0
@@ -67,7 +68,7 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 	}
 	p.IsCall = p.IsCall || status.Seen || len(status.Answers) > 0
 	p.Left, p.Seen, p.Code = status.Left, status.Seen, h.codeOf(versions[0].Seq, versions[0].Report.Origin.ID)
-	p.Corrected, p.Withdrawn = newest != &versions[0], newest.Report.Withdraws
+	p.Corrected, p.Withdrawn = correctsACall || newest != &versions[0] && len(status.Answers) > 0, newest.Report.Withdraws
 	for _, answer := range status.Answers {
 		p.Answers = append(p.Answers, page.Answer{Text: answer.Text, At: answer.At, Age: h.ageOf(answer.At)})
 	}

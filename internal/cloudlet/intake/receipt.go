@@ -132,7 +132,9 @@ func (h *handler) judge(saved *store.Saved, notes []page.Message) page.Receipt {
 		receipt.Notes = append(receipt.Notes, page.ReadAsDispute)
 		return receipt
 	case feature.Aside:
-		receipt.Notes = append(receipt.Notes, page.ReadAsAside)
+		if !receipt.AskDanger { // What may be a plea is not called a greeting.
+			receipt.Notes = append(receipt.Notes, page.ReadAsAside)
+		}
 	}
 	receipt.AskWhere, receipt.AskKind = !h.isPlaced(r), read.Kind == 0
 	return receipt

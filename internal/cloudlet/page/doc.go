@@ -13,6 +13,9 @@
 // again adds the rest. If a correction breaks off and is then reworded, the form quotes the words that broke off, with a box to
 // take them back.
 //
+// Once a drill has ended, a page that posts a text which it saved in the drill gets the form back, and is asked to send it again
+// if it is real. Any other text is saved at once.
+//
 // # The receipt
 //
 // The receipt of a possible plea asks whether a life is in danger. A yes makes the call, with any place that has been typed on

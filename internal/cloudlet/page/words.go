@@ -14,6 +14,7 @@ const (
 	TooManyVersions Message = "Not saved yet. This report has been corrected too often. Please send it as a new report."
 	DiskFull        Message = "Not saved: this station's storage is full. Tell the staff, and send it again later."
 	TryAgain        Message = "We could not confirm that it was saved. Please send it again. It will not count twice."
+	DrillOver       Message = "That exercise has ended, and this report was part of it. Nothing was sent. If this is a real emergency, press Send report below."
 	NoPhoto         Message = "No photo was chosen. Please choose one."
 )
 
@@ -39,7 +40,7 @@ const (
 
 // Why a call's progress cannot be shown.
 const (
-	WrongCode   Message = "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report."
+	WrongCode   Message = "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report. A code from an exercise ends with it."
 	CannotCheck Message = "The station cannot look it up just now. Please try again."
 )
 

@@ -130,7 +130,8 @@ phrases:
   "Code of another receipt (optional)": "Código de otro recibo (opcional)"
   "Code on your receipt": "Código de su recibo"
   "Check now": "Consultar ahora"
-  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Ningún reporte de esta estación tiene ese código. Revíselo, y compruebe que está en la red Wi-Fi desde la que envió su reporte."
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report. A code from an exercise ends with it.": "Ningún reporte de esta estación tiene ese código. Revíselo, y compruebe que está en la red Wi-Fi desde la que envió su reporte. El código de un simulacro deja de servir cuando este termina."
+  "That exercise has ended, and this report was part of it. Nothing was sent. If this is a real emergency, press Send report below.": "Ese simulacro ha terminado, y este reporte era parte de él. No se envió nada. Si es una emergencia real, pulse Enviar reporte abajo."
   "The station cannot look it up just now. Please try again.": "La estación no puede consultarlo en este momento. Inténtelo de nuevo."
 kinds:
   animal: Animales

@@ -130,7 +130,8 @@ phrases:
   "Code of another receipt (optional)": "Code d'un autre reçu (facultatif)"
   "Code on your receipt": "Code figurant sur votre reçu"
   "Check now": "Vérifier maintenant"
-  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Aucun signalement de cette station n'a ce code. Vérifiez-le, et vérifiez que vous êtes sur le réseau Wi-Fi où vous avez envoyé votre signalement."
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report. A code from an exercise ends with it.": "Aucun signalement de cette station n'a ce code. Vérifiez-le, et vérifiez que vous êtes sur le réseau Wi-Fi où vous avez envoyé votre signalement. Le code d'un exercice cesse de fonctionner à la fin de celui-ci."
+  "That exercise has ended, and this report was part of it. Nothing was sent. If this is a real emergency, press Send report below.": "Cet exercice est terminé, et ce signalement en faisait partie. Rien n'a été envoyé. S'il s'agit d'une vraie urgence, appuyez sur Envoyer le signalement ci-dessous."
   "The station cannot look it up just now. Please try again.": "La station ne peut pas le vérifier pour l'instant. Veuillez réessayer."
 kinds:
   animal: Animaux

@@ -130,7 +130,8 @@ phrases:
   "Code of another receipt (optional)": "Kòd yon lòt resi (si ou vle)"
   "Code on your receipt": "Kòd ki sou resi ou a"
   "Check now": "Tcheke kounye a"
-  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Okenn rapò nan estasyon sa a pa gen kòd sa a. Verifye l, epi verifye ou sou Wi-Fi kote ou te voye rapò a."
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report. A code from an exercise ends with it.": "Okenn rapò nan estasyon sa a pa gen kòd sa a. Verifye l, epi verifye ou sou Wi-Fi kote ou te voye rapò a. Kòd yon egzèsis pa mache ankò lè egzèsis la fini."
+  "That exercise has ended, and this report was part of it. Nothing was sent. If this is a real emergency, press Send report below.": "Egzèsis sa a fini, e rapò sa a te fè pati ladan l. Anyen pa voye. Si se yon vrè ijans, peze Voye rapò a anba a."
   "The station cannot look it up just now. Please try again.": "Estasyon an pa ka chèche l kounye a. Tanpri eseye ankò."
 kinds:
   animal: Bèt

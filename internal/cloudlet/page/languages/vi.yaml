@@ -130,7 +130,8 @@ phrases:
   "Code of another receipt (optional)": "Mã của biên nhận khác (không bắt buộc)"
   "Code on your receipt": "Mã trên biên nhận của bạn"
   "Check now": "Kiểm tra ngay"
-  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Không có báo cáo nào tại trạm này có mã đó. Hãy kiểm tra lại mã, và chắc chắn bạn đang dùng Wi-Fi nơi bạn đã gửi báo cáo."
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report. A code from an exercise ends with it.": "Không có báo cáo nào tại trạm này có mã đó. Hãy kiểm tra lại mã, và chắc chắn bạn đang dùng Wi-Fi nơi bạn đã gửi báo cáo. Mã của cuộc diễn tập sẽ hết hiệu lực khi diễn tập kết thúc."
+  "That exercise has ended, and this report was part of it. Nothing was sent. If this is a real emergency, press Send report below.": "Cuộc diễn tập đó đã kết thúc, và báo cáo này thuộc về cuộc diễn tập. Chưa có gì được gửi. Nếu đây là trường hợp khẩn cấp thật, hãy nhấn Gửi báo cáo ở bên dưới."
   "The station cannot look it up just now. Please try again.": "Hiện trạm chưa tra cứu được. Vui lòng thử lại."
 kinds:
   animal: Động vật
