@@ -28,7 +28,7 @@ func inADrill(t *testing.T) (_ cloudlet, end func()) {
 	}
 	follow(operation.List{{Drill: true}})
 	return c, func() {
-		follow(operation.List{{Drill: true}, {ID: operation.ID(time.Now().Add(time.Minute).UnixMilli())}})
+		follow(operation.List{{Drill: true}, {ID: operation.ID(time.Now().Add(time.Second).UnixMilli())}})
 	}
 }
 
