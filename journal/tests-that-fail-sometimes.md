@@ -147,3 +147,28 @@ That a try was committed but not answered is inferred from the log, and was not 
 
 - **`TestDeployments`, webhooks through a failover,** said that a feed was sent personal details. It looked for "555" anywhere in the pushes, which a time's or an ID's digits can give by chance. The push was not kept, so that is inferred. It now looks for 555 beside either other part of the number, in any punctuation, and for the address as before. Nobody else has read this change.
 - **`TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown`,** without scripts, found the form empty after Back. It then passed 200 times beside that run's load. **It is not traced, and not changed.** A guess: without scripts only the browser keeps the text, and it had not yet noted the form when the error page came.
+## A second reading of those changes
+
+A model that wrote neither change read both.
+
+- **The outage tests' key is as strict.** It is drawn once for each decision, so two decisions stay two, and no assertion changed.
+- **The search for a leaked number was weaker.** A push with "555" alone, or "504-[phone]", would have passed. The chance was real: in one run the epoch was 1799601355, and times have nine more digits. The test now takes the cluster's ID, the epoch and the times out of a push, and looks for each of 504, 555 and 0142 in all the rest.
+
+The same mistakes were sought in every test, by listing each POST inside a wait or a loop that sleeps, and each short number that is looked for.
+
+| Where | What could happen | Change |
+|---|---|---|
+| `test/sms` | An answer was repeated without a key, and so could be texted twice | It has a key |
+| The board's clusters | Rulings were repeated after 2 s without a key | They have a key |
+| The board's clusters | A token whose answer was lost could never be made again | The rig revokes it and makes another |
+| The purge of a drill | A note was sent once, and its status ignored. One run in 66 met an election | It is repeated, with a key |
+| Notices, decisions at a mirrored site, reports | A repeat changes nothing that the test looks at, or has an `id` | None |
+| "4512" and "555" in the API's and the board's tests | Their hub has a fixed clock and fixed IDs | None |
+
+## Three suspects, staged
+
+**The empty form** was [traced](bugs/bug-back-loses-the-last-words.md): the test sent within a second of typing, and the page's process stood still. With scripts the product now prevents that. Without scripts it cannot, so those two tests first have the browser note the form, which stands for a person's second before Send. They no longer try the browser's own noting of a form as it leaves. They still fail if the page is `no-store`, or has `autocomplete="off"`.
+
+**The two tests of cloudlets on TCP** took any new leader for a handover. They now read the hubs' logs, and fail at any handover to the wrong hub, even one that is over before they look. A wrong leader without a handover fails them too, unless some hub's `/healthz` was silent for 0.7 s, which only a stopped process or a starved machine brings. Eight runs passed through 67 pauses of 0.3 to 1.6 s.
+
+**The purged drill** was the product's fault. With each node paused about every 12 s, one run of 66 with three hubs left the drill's event in every hub's running ledger, and in one hub's outbox. By the files, that hub had ranked by itself during the election at a switch, and had sent the event home.
