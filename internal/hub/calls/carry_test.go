@@ -68,6 +68,14 @@ func (x *draftIndex) decideAtRandom(t *rapid.T, n uint64) {
 	if answer := (&call.Answer{Text: fmt.Sprint("answer ", n)}); rapid.Bool().Draw(t, "says more") && x.address(answer, r) == nil {
 		d.Answer, d.Owner, d.Note = answer, new(fmt.Sprint("boat ", n)), "a note"
 	}
+	switch rapid.SampledFrom([]string{"commander", "commander", "note", "ticket", "ticket and note"}).Draw(t, "maker") {
+	case "note":
+		d = &call.Decision{ID: r.ID, Note: "a note", By: "program", Blind: true}
+	case "ticket":
+		d = &call.Decision{ID: r.ID, Ticket: new("T1"), By: "program", Blind: true}
+	case "ticket and note":
+		d = &call.Decision{ID: r.ID, Ticket: new("T2"), Note: "a note", By: "program", Blind: true}
+	}
 	d.Effect, _ = x.effectOf(d, 1000+n, noon.Add(time.Duration(n)*time.Second))
 	x.take(&call.Entry{Format: call.Format, Decision: d})
 }
@@ -102,8 +110,8 @@ func TestEachRowThatIsNotClosedIsTheSameAfterASwitch(t *testing.T) {
 			}
 			for id := range ids {
 				was, is := x.rowByID(hashOf(id)), next.rowByID(hashOf(id))
-				if was != nil && was.State() != call.Closed && (is == nil || is.ID != was.ID) {
-					t.Fatalf("%s led to %s, and leads to %+v", id, was.ID, is)
+				if was != nil && was.State() != call.Closed && (is == nil || is.ID != was.ID || x.needsCommander(was) != next.needsCommander(is)) {
+					t.Fatalf("%s led to %s, which needed a commander (%t), and leads to %+v", id, was.ID, x.needsCommander(was), is)
 				}
 			}
 			if was, is := x.answersFor(before), next.answersFor(after); !slices.Equal(was, is) {

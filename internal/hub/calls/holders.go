@@ -186,11 +186,11 @@ func (x index) decisionOf(mark scene.Mark) *call.Decision {
 		answer = &call.Answer{Text: a.Answer} // the node that took it delivers it
 	}
 	var state call.State
-	if a.Note != "" && !a.OnlyNote { // Without it, the node would show a mere note.
+	if a.Note != "" && !a.OnlyNote && !a.Unlooked { // Without it, the node would show a mere note.
 		state = mark.State
 	}
 	return &call.Decision{
-		State: state, By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer, Report: a.Report,
+		State: state, By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer, Report: a.Report, Blind: a.Unlooked,
 		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Restored: mark.Restored, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
 	}
 }
