@@ -139,6 +139,8 @@ type Height struct {
 	Mass int64 `json:"mass"`
 	// Kinds holds its Kind and then its Main ones.
 	Kinds []string `json:"kinds"`
+	// Guessed is true if few of its reports surely told of its Kind.
+	Guessed bool `json:"guessed,omitempty"`
 	// Ground is its outline, or nil if witnesses have not placed it.
 	Ground *Disc `json:"ground,omitempty"`
 }
@@ -198,6 +200,8 @@ type Reach struct {
 	NearKm int64 `json:"near_km,omitempty"`
 	// Local is true of an event that is too light to be what other towns mean by a part of its name, or by one that recurs.
 	Local bool `json:"local,omitempty"`
+	// Shelter is true if it is what those within NearKm mean by "the shelter", although it is not at their cloudlet.
+	Shelter bool `json:"shelter,omitempty"`
 	// From is where they stand, for an event without a shape.
 	From *geo.Point `json:"from,omitempty"`
 }

@@ -237,6 +237,9 @@ func (m *Matcher) index(event int) int {
 // choose picks between the events that f names and those at its place.
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {
 	site, f = f.SentFrom(site), m.InRegion(f)
+	if shelter := m.shelterAway(f, site); shelter >= 0 {
+		return shelter
+	}
 	switch {
 	case m.OnPlaceholder(f):
 		f = new(f.Unpinned())

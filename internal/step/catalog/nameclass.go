@@ -103,9 +103,9 @@ func (f Facilities) Nameless(report *feature.Features) bool {
 }
 
 // PleadsAtPin reports whether a report pleads for one person, has a good pin, and gives no landmark or address.
-// Strangers share its other names, such as a chain store's, so none of those takes it from its pin.
+// Households share its other names, such as a chain store's, so none of those takes it from its pin, unless it tells of a passer-by there.
 func (f Facilities) PleadsAtPin(report *feature.Features, sceneM int64) bool {
-	return report.Danger && report.IsOfOnePerson() && Precise(report, sceneM) &&
+	return report.Danger && report.IsOfOnePerson() && report.Wording != feature.OfAPasserBy && Precise(report, sceneM) &&
 		!slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return p.Address || f.NameClass(p) == Landmark })
 }
 

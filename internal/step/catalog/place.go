@@ -200,6 +200,21 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 	return int(best.event)
 }
 
+// shelterAway returns the event that f means by "the shelter", if witnesses have placed that away from its cloudlet, or else -1.
+func (m *Matcher) shelterAway(f *feature.Features, site *geo.Point) int {
+	if f.Wording != feature.AtPresumedShelter || site == nil || *site != f.Place {
+		return -1
+	}
+	best := choice{-1, unsuitable}
+	for _, event := range m.talkedOf[f.Kind] {
+		e := &m.events[event]
+		if away := distanceTo(e, f.Place); e.Reach.Shelter && away < 1000*e.Reach.NearKm && !m.passesOver(event, f) {
+			best.consider(event, -away)
+		}
+	}
+	return int(best.event)
+}
+
 // AtShelter reports whether f's pin may be no more than where its sender stood, near the cloudlet at site.
 func AtShelter(f *feature.Features, site *geo.Point, sceneM int64) bool {
 	site = f.Shelter(site)

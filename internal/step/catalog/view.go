@@ -150,8 +150,8 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	for _, n := range []uint64{uint64(e.LogScore)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Reach.NearKm), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
 		header.Uint(n)
 	}
-	if e.Reach.Local { // Earlier releases' headers end before it.
-		header.Byte(1)
+	if flags := e.Reach.flags(); flags != 0 { // Earlier releases' headers end before them.
+		header.Byte(flags)
 	}
 	entries = append(entries, string(header))
 	for _, d := range e.Shape {
@@ -180,6 +180,18 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 		entries = e.Parts[i].appendEntries(entries, e.ID)
 	}
 	return entries
+}
+
+const localFlag, shelterFlag = 1, 2
+
+func (r Reach) flags() (flags byte) {
+	if r.Local {
+		flags |= localFlag
+	}
+	if r.Shelter {
+		flags |= shelterFlag
+	}
+	return flags
 }
 
 func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
@@ -242,7 +254,10 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.LogScore, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
 		e.Weight, e.Reach.Km, e.Reach.NearKm = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm)), int64(r.UintUpTo(maxReachKm))
 		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
-		e.Reach.Local = r.More() && r.Byte() == 1
+		if r.More() {
+			flags := r.Byte()
+			e.Reach.Local, e.Reach.Shelter = flags&localFlag != 0, flags&shelterFlag != 0
+		}
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})
 	case fromEntry:

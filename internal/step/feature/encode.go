@@ -24,7 +24,7 @@ import (
 //	if lives are at stake, a varint for People, and the Plight
 //	a varint: Terms
 //	for Disputing, Over
-//	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
+//	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7, and in bit 6 whether a byte for Wording follows
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
 //	    packed length, and then its packed text; or, for a listed one, twice its
@@ -42,6 +42,7 @@ const (
 	unreadBit     = 1 << 7
 	photoOnlyBit  = 1 << 7
 	meantBit      = 1 << 7
+	wordedBit     = 1 << 6
 	kindMask      = 1<<stanceShift - 1
 	stanceShift   = 6
 	inDanger      = Aside + 1
@@ -99,12 +100,23 @@ func (e *Extractor) encodeAllButPhrases(w *wire.Writer, f *Features, site *geo.P
 	if f.Stance == Disputing {
 		encodeEnding(w, f.Over)
 	}
-	if f.Meant {
-		w.Byte(byte(precisionCode(f.PrecisionM)) | meantBit)
-	} else if f.Source != Nowhere {
-		w.Byte(byte(precisionCode(f.PrecisionM)))
+	if f.Source != Nowhere {
+		encodePlace(w, f, site)
 	}
-	if f.Source == Pin || f.Source == Gazetteer {
+}
+
+func encodePlace(w *wire.Writer, f *Features, site *geo.Point) {
+	code := byte(precisionCode(f.PrecisionM))
+	if f.Meant {
+		code |= meantBit
+	}
+	if f.Wording == Unworded || f.Source != Pin {
+		w.Byte(code)
+	} else {
+		w.Byte(code | wordedBit)
+		w.Byte(byte(f.Wording))
+	}
+	if f.Source != Site {
 		encodePoint(w, f.Place, site)
 	}
 }
@@ -243,7 +255,12 @@ func decodePlace(r *wire.Reader, f *Features, site *geo.Point) {
 		return
 	}
 	code := r.Byte()
-	if f.Meant, code = code&meantBit != 0, code&^meantBit; int(code) >= len(precisions) || f.Meant && f.Source != Pin {
+	isWorded := code&wordedBit != 0
+	if isWorded {
+		f.Wording = Wording(r.UintUpTo(uint64(lastWording)))
+	}
+	f.Meant, code = code&meantBit != 0, code&^(meantBit|wordedBit)
+	if int(code) >= len(precisions) || (f.Meant || isWorded) && f.Source != Pin || isWorded && f.Wording == Unworded {
 		r.Fail()
 		return
 	}

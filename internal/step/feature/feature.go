@@ -84,6 +84,8 @@ type Features struct {
 	// Meant is true for a Pin that the sender wrote or chose as the scene. Many may
 	// give the very same one, and it is still no device's default.
 	Meant bool
+	// Wording says more of what a Pin shows.
+	Wording Wording
 	// Relayed is true for a report with no place that was not made at its cloudlet, whose site then says nothing of it.
 	Relayed bool
 	// InTown is true for a Pin whose first phrase is worded as a town, whatever its name: "house on fire in Falls Church".

@@ -32,9 +32,6 @@ func (r *reading) saysHere(f *Features) (says certainty) {
 			if slices.Contains(thisWords, before.own.text) && r.before(i-1).as.sense.roles&near != 0 && !slices.Contains(elsewhereBefore, r.before(i-1).own.text) {
 				return surely
 			}
-			if r.isShelterInPeril(f, i) {
-				return surely
-			}
 		case !slices.Contains(hereWords, t.own.text) || slices.Contains(elsewhereBefore, before.own.text):
 		case slices.Contains(stressedBefore, before.own.text), slices.Contains(stressedAfter, after.own.text), i >= r.inBox:
 			return surely
@@ -45,8 +42,18 @@ func (r *reading) saysHere(f *Features) (says certainty) {
 	return says
 }
 
+// tellsOfTheShelter reports whether "the shelter" is on fire or has a leak, and the report names no place.
+func (r *reading) tellsOfTheShelter(f *Features) bool {
+	for i := range r.tokens {
+		if t := &r.tokens[i]; t.class == facility && t.as.key == "shelter" && r.isShelterInPeril(f, i) {
+			return !r.namesPlace(f)
+		}
+	}
+	return false
+}
+
 // isShelterInPeril reports whether token i is "the shelter", and a fire or a leak is told of it with only words such as "is" or "in" between.
-// Its sender is there. With other words, people go to it, come from it, or hear there of a fire elsewhere.
+// Its sender is likely to be there. With other words, people go to it, come from it, or hear there of a fire elsewhere.
 func (r *reading) isShelterInPeril(f *Features, i int) bool {
 	from := r.clauseStart(i)
 	lead, perils := r.leadOf(hit{from: i}, from), r.sorts.fire|r.sorts.leaks
@@ -60,7 +67,7 @@ func (r *reading) isShelterInPeril(f *Features, i int) bool {
 		isFromElsewhere := r.after(m.to-1).own.text == "from"
 		return m.words&perils != 0 && r.clauseStart(m.from) == from && !isFromElsewhere && !slices.ContainsFunc(r.tokens[first:max(first, m.from, i)], saysMore)
 	}
-	return r.tokens[i].as.key == "shelter" && lead == i-2 && isThere && perils.Has(f.Kind) && slices.ContainsFunc(r.mentions, tellsOfIt)
+	return lead == i-2 && isThere && perils.Has(f.Kind) && slices.ContainsFunc(r.mentions, tellsOfIt)
 }
 
 var (

@@ -160,6 +160,9 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 		r.placeAtSite(f, *sendersSite, pin, rep.Here)
 	}
 	r.keepDistantPin(f, pin)
+	if f.Source == Pin && f.Wording == Unworded {
+		f.Wording = r.wordingOfPin(f)
+	}
 }
 
 // placeAtSite places a report that has only the sender's own whereabouts. A phone may reach
@@ -167,12 +170,15 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 // A "here" that has yielded to what may be another place, as tickYielded says of the form's, still tells where the sender is.
 func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot, tickYielded bool) {
 	pinned := pin.usable() && r.atSite(pin, &site)
-	switch here := r.saysHere(f); {
-	case (here == surely || here == perhaps && pinned && pin.precisionM <= unknownExtentM) && !r.typesAddress(f):
-		f.mean(spot{at: site, precisionM: defaultAccuracyM})
+	here, isOfShelter := r.saysHere(f), r.tellsOfTheShelter(f)
+	switch {
+	case (here == surely || isOfShelter || here == perhaps && pinned && pin.precisionM <= unknownExtentM) && !r.typesAddress(f):
+		if f.mean(spot{at: site, precisionM: defaultAccuracyM}); here == unlikely && !pinned && !tickYielded {
+			f.Wording = AtPresumedShelter
+		}
 	case pinned:
 		f.place(Site, spot{at: site, precisionM: pin.precisionM})
-	case here == surely, here == perhaps && pin.doubt != position.Far, tickYielded: // A distant pin may show that the site is wrong.
+	case here == surely, isOfShelter, here == perhaps && pin.doubt != position.Far, tickYielded: // A distant pin may show that the site is wrong.
 		f.place(Site, spot{at: site, precisionM: compactM})
 	}
 }

@@ -64,7 +64,7 @@ func roundingM(p geo.Point) int32 {
 
 // Unpinned returns f as if it had no pin: at the listed place that it names, or else nowhere.
 func (f Features) Unpinned() Features {
-	f.Source, f.Place, f.PrecisionM, f.Meant, f.InTown = Nowhere, geo.Point{}, 0, false, false
+	f.Source, f.Place, f.PrecisionM, f.Meant, f.InTown, f.Wording = Nowhere, geo.Point{}, 0, false, false, Unworded
 	if i := slices.IndexFunc(f.Phrases, func(p *Phrase) bool { return p.ExtentM > 0 }); i >= 0 {
 		f.place(Gazetteer, spot{at: f.Phrases[i].At, precisionM: f.Phrases[i].ExtentM})
 	}

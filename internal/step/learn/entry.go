@@ -47,7 +47,9 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	if e.ErrorM = s.errorOf(&e, g); may > extend {
 		e.Densest = s.densestOf(e.Shape, g.pins)
 	}
+	wasShelter := e.Reach.Shelter && may == extend
 	e.Reach = updateReach(&e, g, may)
+	e.Reach.Shelter = wasShelter || slices.ContainsFunc(g.bare, isAtPresumedShelter)
 	e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, g.bySite()))
 	e.LogScore = updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names
@@ -94,13 +96,21 @@ func updateLogScore(old int64, g *group, may latitude) int64 {
 	return old
 }
 
+// toldBy counts the members of a kind that stand, or all of that kind if no member does.
+func toldBy(members []*item, kind feature.Kind) int {
+	over := !slices.ContainsFunc(members, stands)
+	return count(members, func(it *item) bool { return it.Kind == kind && (stands(it) || over) })
+}
+
+// displaces reports whether g, which shows one kind, shows it so clearly that its event is to give up another.
+func (s *sample) displaces(shown, old feature.Kind, g *group) bool {
+	members := g.members()
+	return toldBy(members, shown) > 2*toldBy(members, old) || s.outranks(shown, old)
+}
+
 func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	members := g.members()
-	over := !slices.ContainsFunc(members, stands)
-	told := func(kind string) int {
-		k := s.kinds.Number(kind)
-		return count(members, func(it *item) bool { return it.Kind == k && (stands(it) || over) })
-	}
+	told := func(kind string) int { return toldBy(members, s.kinds.Number(kind)) }
 	also := slices.Concat(e.Also, fresh.Also)
 	mayChange := s.mayBecome(e, fresh.Kind, g)
 	if may == refit && mayChange {
@@ -108,8 +118,7 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	}
 	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
 		also = append(also, fresh.Kind)
-		was, now := s.kinds.Number(e.Kind), s.kinds.Number(fresh.Kind)
-		if may == amend && mayChange && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || s.outranks(now, was)) {
+		if may == amend && mayChange && (e.Kind == catalog.Other || s.displaces(s.kinds.Number(fresh.Kind), s.kinds.Number(e.Kind), g)) {
 			if e.Kind != catalog.Other {
 				also = append(also, e.Kind)
 			}

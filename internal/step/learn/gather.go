@@ -31,8 +31,11 @@ func findGroups(in Input, cluster method) *sample {
 	for _, region := range regions {
 		link(region)
 	}
-	afar := toldFromAfar(s.items)
-	s.eachNeighbourhood(func(own *sample) { own.finishGroups(afar) })
+	afar, toldOf := toldFromAfar(s.items), placesToldOf(s.items)
+	s.eachNeighbourhood(func(own *sample) {
+		own.toldOf = toldOf
+		own.finishGroups(afar)
+	})
 	for _, own := range s.neighbourhoods {
 		s.groups = append(s.groups, own.groups...)
 	}
@@ -82,6 +85,7 @@ func (s *sample) finishGroups(afar map[kindAtSite]int) {
 	s.partTroubles()
 	s.partHouseholds()
 	s.keepStreetsAtHome()
+	s.findShelters()
 	s.placeBare(afar)
 	s.scoreGroups()
 }

@@ -1,7 +1,6 @@
 package learn
 
 import (
-	"cmp"
 	"slices"
 
 	"crest/internal/step/feature"
@@ -62,7 +61,6 @@ func (d *draft) learnsItsCause(s *sample, p *prior) bool {
 
 // partHazards takes a hazard out of the group of each live event of needs that has never counted it.
 func (d *draft) partHazards(s *sample, priors []*prior) {
-	isParted := false
 	for _, p := range priors {
 		need := s.kinds.Number(p.Kind)
 		if !p.live || p.heir == nil || !s.isNeed(need) || s.around(p.heir).wide(p.heir) || d.learnsItsCause(s.around(p.heir), p) {
@@ -76,22 +74,7 @@ func (d *draft) partHazards(s *sample, priors []*prior) {
 		if len(hazards) == 0 || len(hazards) < fewestSampled && !hazards[0].certain() {
 			continue
 		}
-		part := gatherGroup(hazards)
-		g.giveUp(part)
-		part.candidate, part.top, g.kind = true, cmp.Or(part.top, s.leadName(hazards[0])), mainKind(g.members())
-		s.groups = append(s.groups, part)
-		s.score(g)
-		s.score(part)
-		isParted = true
-		for _, other := range priors {
-			if other.heir == g {
-				other.heir, other.share = nil, nil
-				other.findHeir(s)
-			}
-		}
-	}
-	if isParted {
-		sortDown(s.groups, func(g *group) int64 { return g.score })
+		s.partFrom(g, hazards, priors)
 	}
 }
 

@@ -3,6 +3,7 @@ package learn
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -14,7 +15,7 @@ import (
 // heavy again it follows none to another trouble.
 
 // heightOf returns the Height of p's next entry e, which takes some items.
-func (d *draft) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Height {
+func (s *sample) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Height {
 	height := e.Height
 	if p.heir == nil || p.fixed {
 		return height
@@ -23,8 +24,9 @@ func (d *draft) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Heig
 	isHighest := mass >= height.Mass || p.Stale
 	if isHighest {
 		height.Mass, height.Kinds = mass, append([]string{e.Kind}, e.Main...)
+		height.Guessed = !surelyTell(items, s.kinds.Number(e.Kind))
 	}
-	witnesses := filter(thin(p.heir.pins), func(it *item) bool { return it.witnessed && it.liesIn(e.Shape) })
+	witnesses := filter(thin(p.heir.pins), func(it *item) bool { return it.witnessed && !isAtPresumedShelter(it) && it.liesIn(e.Shape) })
 	if senders, _ := votes(witnesses); senders >= solidPins && (isHighest || height.Ground == nil) {
 		height.Ground = new(catalog.Outline(e.Shape))
 	}
@@ -34,7 +36,7 @@ func (d *draft) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Heig
 // isStranger reports whether g, which holds reports that match p, is of other ground or another trouble than p's ID stands for.
 func (s *sample) isStranger(p *prior, g *group) bool {
 	// New words may read the same reports otherwise.
-	return !p.Stale && (s.isOfOtherGround(&p.Event, g) || s.isOfOtherTrouble(&p.Event, g) || s.wouldChangeTrouble(p, g))
+	return !p.Stale && (s.isOfOtherGround(&p.Event, g) || s.isOfOtherTrouble(&p.Event, g) || s.wouldChangeTrouble(p, g) || s.isUsurpedIn(&p.Event, g))
 }
 
 // wouldChangeTrouble reports whether most of the reports that p was ranked with, and that stand, surely tell of its kind, and g is of an
@@ -57,7 +59,7 @@ func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
 	case g.atSite() != nil:
 		return g.atSite().isOffGround(e)
 	case len(g.pins) == 0:
-		return ground != nil && s.isOnlyFromAfar(*ground, g)
+		return ground != nil && s.isOnlyFromAfar(*ground, g) && !s.isOfItsStructure(e, g)
 	case e.Placers > 1 && !catalog.Outline(e.Shape).Holds(*at, widestNeighbourhoodM/2):
 		return true
 	case ground != nil && !ground.Holds(*at, catalog.AfarM):
@@ -67,14 +69,27 @@ func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
 }
 
 // isOnlyFromAfar reports whether g's reports, which have no pins, are known to be all from other towns than some ground, and
-// none places itself there. Evacuees may write so, but so do the witnesses of a namesake, and nobody on that ground says which.
+// none places itself there. Evacuees may write so, but so do the witnesses of a namesake, unless the cloudlet is known to shelter that town.
 func (s *sample) isOnlyFromAfar(ground catalog.Disc, g *group) bool {
 	mayBeOfIt := func(it *item) bool {
 		sent := cmp.Or(it.asSent, it.Evidence)
 		isPlacedThere := sent.Source != feature.Nowhere && ground.Holds(sent.Place, catalog.AfarM)
-		return sent.Site == nil || isPlacedThere || ground.Holds(*sent.Site, catalog.AfarM)
+		return sent.Site == nil || isPlacedThere || ground.Holds(*sent.Site, catalog.AfarM) || it.in.toldOf.shelters(*sent.Site, ground)
 	}
 	return g.size() >= fewestSampled && (g.certain() || g.size() >= sureItems) && !slices.ContainsFunc(g.others, mayBeOfIt)
+}
+
+// isOfItsStructure reports whether most of g's reports name the bridge, the dam or the like that has failed in e. Many towns have
+// a church of one name, and a bridge on Main Street, but two bridges of one name of their own hardly fail within a window.
+func (s *sample) isOfItsStructure(e *catalog.Event, g *group) bool {
+	kind := s.kinds.Of(s.kinds.Number(e.Kind))
+	names := filter(e.Names, func(n catalog.Name) bool {
+		words := strings.Fields(n.Key)
+		isThing := func(word string) bool { return slices.Contains(kind.Things, word) }
+		return len(words) > 1 && !n.Recurs && slices.ContainsFunc(words, isThing) && !slices.ContainsFunc(words, feature.IsStreetSort)
+	})
+	members := thin(g.members())
+	return kind.Public() && 2*count(members, func(it *item) bool { return s.calls(it, names) }) > len(members)
 }
 
 // isOfOtherTrouble reports whether e is past its height, and few of g's reports tell of any kind that it had then.
@@ -103,11 +118,19 @@ func (s *sample) liesOffGround(e *catalog.Event, g *group) bool {
 // isWaning reports whether g is lighter than e was at its height, and that was enough to show what e is.
 func (s *sample) isWaning(e *catalog.Event, g *group) bool {
 	_, mass := votes(g.members())
-	usualVote := int64(max(s.rules.Settings.Window/2, 1))
-	return mass < e.Height.Mass && e.Height.Mass >= fewestSampled*usualVote && e.Height.Kinds[0] != catalog.Other
+	return mass < e.Height.Mass && s.isEstablished(e)
 }
 
-// mayBecome reports whether e, whose reports are now g's, may be called by a kind. A need may always learn its cause.
+// isEstablished reports whether e has had reports enough to show what it is.
+func (s *sample) isEstablished(e *catalog.Event) bool {
+	usualVote := int64(max(s.rules.Settings.Window/2, 1))
+	return e.Height.Mass >= fewestSampled*usualVote && e.Height.Kinds[0] != catalog.Other
+}
+
+// mayBecome reports whether e, whose reports are now g's, may be called by a kind. Casualties may always learn their cause.
 func (s *sample) mayBecome(e *catalog.Event, kind string, g *group) bool {
+	if s.isUnrelatedTo(e, s.kinds.Number(kind), g) {
+		return false
+	}
 	return e.Stale || !s.isWaning(e, g) || slices.Contains(e.Height.Kinds, kind) || s.outranks(s.kinds.Number(kind), s.kinds.Number(e.Kind))
 }

@@ -1,6 +1,10 @@
 package learn
 
-import "slices"
+import (
+	"slices"
+
+	"crest/internal/step/feature"
+)
 
 // Strangers' pleas share many words that look like names, such as a clinic's or a chain store's. Each plea's own pin
 // says more than those do.
@@ -16,7 +20,7 @@ func (s *sample) partHouseholds() {
 			continue
 		}
 		members := g.members()
-		pleas := filter(members, func(it *item) bool { return it.Danger && it.pinned && it.spot != nil && it.certain() })
+		pleas := filter(members, func(it *item) bool { return it.Danger && it.pinned && it.Wording != feature.OfAPasserBy && it.spot != nil && it.certain() })
 		scenes := areas(pleas, func(it *item) cell { return cellOf(it.Place, s.sceneM) })
 		if len(scenes) < 2 || 2*len(scenes) <= len(members) {
 			continue

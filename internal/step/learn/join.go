@@ -17,7 +17,7 @@ const (
 
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
-	if s.inTwoTowns(large, small) || s.areNamesakes(large, small) || s.areTwoTroubles(large, small) || s.isOtherThanSite(small, large) {
+	if small.isUsurper || s.inTwoTowns(large, small) || s.areNamesakes(large, small) || s.areTwoTroubles(large, small) || s.isOtherThanSite(small, large) {
 		return true
 	}
 	if s.piecedTogether(large, small) {

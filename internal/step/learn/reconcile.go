@@ -20,6 +20,7 @@ func (d *draft) reconcile(s *sample) {
 	priors := d.findPriors(s)
 	d.layAliases(s, priors)
 	d.partHazards(s, priors)
+	d.partUsurpers(s, priors)
 	bars := d.newBars(s, priors)
 	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {
@@ -118,7 +119,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		// Linking takes a few reports of another kind for misread. That is no reason to end an event that they have made.
 		isOtherTrouble := s.isNoisy && !p.Stale && s.isOfUnrelatedKind(part, &winner.Event)
-		two := s.areTwo(winner, p)
+		two := s.areTwo(winner, p) || len(p.share) >= solidPins && s.isEstablished(&winner.Event) && !winner.Height.Guessed && s.isUnrelatedTo(&p.Event, s.kinds.Number(winner.Kind), part)
 		// An old closing takes nothing from an open event that has spread over its ground.
 		// Nor does an event that has its reports only by an alias.
 		if !p.live && (two || clear || len(p.share) >= solidPins) {

@@ -62,6 +62,9 @@ type sample struct {
 	// scenes holds those of the heaviest groups of each topic.
 	scenes map[topic][]scene
 
+	// toldOf is the same for all neighbourhoods.
+	toldOf toldPlaces
+
 	// groups are the would-be events, heaviest first.
 	groups []*group
 	// neighbourhoods, unless nil, are the samples that it is divided into. Only those have names, pins and spots then.

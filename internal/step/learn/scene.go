@@ -89,7 +89,7 @@ func (s *sample) kinship(large, small *group) odds {
 	case s.related(large, small):
 		total, least = strong, strong/2
 	case s.wide(large) || s.wide(small):
-	case s.underOneRoof(large, small):
+	case s.underOneRoof(large, small), s.areOfOneBlow(large, a.kind, b.kind):
 		total, least = strong, strong/2
 	case s.mayBringNeed(a.kind, b.kind) && s.atBuilding(large):
 		// Two events may share a building by chance, but hardly three or four. Two needs may be one, but a fire is no lack of water.

@@ -34,8 +34,8 @@ type kindAtSite struct {
 type siteCrowd struct {
 	kindAtSite
 	items []*item
-	// bare counts those that give no place.
-	bare int
+	// bare are those that give no place.
+	bare []*item
 	// marginM is how far from the cloudlet an event's ground may end, and still be the crowd's own.
 	marginM int64
 	// mayHaveFled is true if many of them tell of other towns. The bare ones may then do so too.
@@ -80,7 +80,7 @@ func (s *sample) placeBare(afar map[kindAtSite]int) {
 		if reporters, _ := votes(filter(bare, func(it *item) bool { return !it.Guessed })); reporters < manyBare || !slices.ContainsFunc(bare, (*item).loose) {
 			continue
 		}
-		crowd := &siteCrowd{kindAtSite: kindAtSite{items[0].Kind, *items[0].Site}, items: items, bare: len(bare), marginM: s.sceneM}
+		crowd := &siteCrowd{kindAtSite: kindAtSite{items[0].Kind, *items[0].Site}, items: items, bare: bare, marginM: s.sceneM}
 		if s.kinds.Of(crowd.kind).Spreads() {
 			crowd.marginM = siteErrorM
 		}
@@ -90,7 +90,7 @@ func (s *sample) placeBare(afar map[kindAtSite]int) {
 		switch i := slices.IndexFunc(founded, isBeside); {
 		case g != nil:
 			g.addBare(loose)
-		case usualBare*len(bare) < len(items), len(bare) < afar[crowd.kindAtSite], isOneKindOfMany(len(loose), told[crowd.site]):
+		case usualBare*len(bare) < len(items)-s.countOtherScenes(crowd), len(bare) < afar[crowd.kindAtSite], isOneKindOfMany(len(loose), told[crowd.site]):
 			continue
 		case i >= 0:
 			founded[i].addBare(loose)
@@ -138,15 +138,41 @@ func (s *sample) talkOf(crowd *siteCrowd, percent, fewest int) (talk *group) {
 	for _, own := range partition(filter(placed, func(it *item) bool { return !it.loose() }), groupOf) {
 		switch g, at := own[0].group, own[0].group.whereabouts(); {
 		case g.kind != crowd.kind || at == nil:
-		case len(g.pins) > 0 && *at == crowd.site && 100*len(own) > (100-talkPercent)*len(placed):
+		case len(g.pins) > 0 && at.Distance(crowd.site) <= s.sceneM && 100*len(own) > (100-talkPercent)*len(placed):
 			return g
 		case s.ofPeople(crowd.kind): // Those who are trapped or hurt, and give no place, are each at their own.
+		case s.isOfAnotherScene(crowd, g):
 		case 100*len(own) >= percent*len(placed) && g.size() >= fewest && at.Distance(crowd.site) <= catalog.AfarM &&
-			(len(own) >= crowd.bare || g.isInTownAt(crowd.site)):
+			(len(own) >= len(crowd.bare) || g.isInTownAt(crowd.site)):
 			talk = g
 		}
 	}
 	return talk
+}
+
+// countOtherScenes counts those of a crowd whose events its bare reports are not of.
+func (s *sample) countOtherScenes(crowd *siteCrowd) (n int) {
+	for _, own := range partition(filter(crowd.items, func(it *item) bool { return !it.loose() && !isBySite(it) }), groupOf) {
+		if s.isOfAnotherScene(crowd, own[0].group) {
+			n += len(own)
+		}
+	}
+	return n
+}
+
+// isOfAnotherScene reports whether a crowd's bare reports are of another fire or the like than g, which goes by a name. They tell
+// of a house and its reports do not, or they began when nobody had told of it for half a window, and nobody has named it since.
+func (s *sample) isOfAnotherScene(crowd *siteCrowd, g *group) bool {
+	members, bare := thin(g.members()), thin(crowd.bare)
+	if s.kinds.Of(g.kind).Spreads() || s.coversGround(g) || 2*count(members, s.isBare) > len(members) || !s.isBuilding(g.top) {
+		return false
+	}
+	if 4*count(bare, (*item).TellsOfHome) >= 3*len(bare) && 8*count(members, (*item).TellsOfHome) < len(members) && !feature.IsHouse(g.top.key) {
+		return true
+	}
+	began := quantile(bare, 100/usualBare, func(it *item) int64 { return int64(it.Value) })
+	window := int64(s.rules.Settings.Window)
+	return window > 2 && count(g.members(), func(it *item) bool { return began-int64(it.Value) <= window/2 }) < 2
 }
 
 func isClosed(it *item) bool {

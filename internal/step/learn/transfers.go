@@ -49,7 +49,7 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 				e.Topic = words[0]
 			}
 			notePlacers(&e, taken[p])
-			e.Height = d.heightOf(p, &e, taken[p])
+			e.Height = s.heightOf(p, &e, taken[p])
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}

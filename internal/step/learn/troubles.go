@@ -24,6 +24,25 @@ func (s *sample) areUnrelated(a, b feature.Kind, isWide bool) bool {
 	return a != 0 && b != 0 && !s.akin(a, b) && (isWide || !mayShareAScene)
 }
 
+// A crash or a blast is one incident with the fire, the leak and the blocked road that it brings.
+var (
+	blows      = []string{"crash", "explosion"}
+	aftermaths = []string{"crash", "explosion", "fire", "gas", "chemical", "road", "bridge", "building", "collapse", "debris"}
+)
+
+// areOfOneBlow reports whether a crash or a blast may have brought both of two kinds to g's scene. A twelfth of the pins
+// there, and several, must surely tell of it.
+func (s *sample) areOfOneBlow(g *group, a, b feature.Kind) bool {
+	if len(g.pins) == 0 || !slices.Contains(aftermaths, s.kinds.Of(a).Name) || !slices.Contains(aftermaths, s.kinds.Of(b).Name) || s.coversGround(g) {
+		return false
+	}
+	pins := g.pins[0].in.sceneAt(g.extent()).pins
+	n := count(pins, func(it *item) bool {
+		return !it.Guessed && slices.ContainsFunc(blows, func(blow string) bool { return it.Kinds.Has(s.kinds.Number(blow)) })
+	})
+	return n >= solidPins && 12*n >= len(pins)
+}
+
 // tellingOnly counts the items that surely tell of one kind, and not of another.
 func tellingOnly(items []*item, kind, other feature.Kind) int {
 	return count(items, func(it *item) bool { return it.Kind == kind && !it.Guessed && !it.Kinds.Has(other) })
@@ -34,7 +53,8 @@ func areBothHeavy(a, b int) bool { return min(a, b) >= cutPins && heavyPart*min(
 
 // areTwoTroubles reports whether two groups are of unrelated troubles that are both wide, or both heavy.
 func (s *sample) areTwoTroubles(a, b *group) bool {
-	if !s.areUnrelated(a.kind, b.kind, s.coversGround(a) || s.coversGround(b)) {
+	isWide := s.coversGround(a) || s.coversGround(b)
+	if !s.areUnrelated(a.kind, b.kind, isWide) || !isWide && s.areOfOneBlow(a, a.kind, b.kind) {
 		return false
 	}
 	x, y := tellingOnly(a.members(), a.kind, b.kind), tellingOnly(b.members(), b.kind, a.kind)
@@ -58,7 +78,8 @@ func (s *sample) partTroubles() {
 		members, kind, isWide := g.members(), g.kind, s.coversGround(g)
 		for _, same := range partition(members, kindOf) {
 			other := same[0].Kind
-			if s.areUnrelated(kind, other, isWide) && areBothHeavy(tellingOnly(members, kind, other), tellingOnly(same, other, kind)) {
+			areHeavy := areBothHeavy(tellingOnly(members, kind, other), tellingOnly(same, other, kind))
+			if areHeavy && s.areUnrelated(kind, other, isWide) && !s.areOfOneBlow(g, kind, other) {
 				s.groups = append(s.groups, g.cede(same))
 			}
 		}

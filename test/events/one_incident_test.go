@@ -1,0 +1,195 @@
+package events
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+)
+
+// The rules that keep events apart must not part one event. Each test here has a story on either side of such a rule.
+
+func TestALaterFiresBareReportsNeverCountForAnEndedFire(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		text    string
+		begins  int
+		isOther bool
+	}{
+		{bareFire, 6, true}, {bareFire, 3, true}, {"Big fire, lots of smoke", 6, true}, {"Big fire, lots of smoke", 3, false},
+	} {
+		s := newScene(t, 1)
+		var market ranking.Event
+		for epoch := range c.begins + 2 {
+			if epoch < 3 {
+				s.say(16, "Fire at Heron Market", within(20, origin))
+			}
+			if epoch >= c.begins {
+				s.say(9, c.text, unpinned)
+			}
+			r := s.rank()
+			if epoch == 0 {
+				market = r.Events[0]
+			}
+			hasOwnRow := slices.ContainsFunc(r.Events, func(e ranking.Event) bool { return e.ID != market.ID && int(e.Reporters) == 9*(epoch-c.begins+1) })
+			if epoch >= c.begins && (hasOwnRow != c.isOther || !c.isOther && len(r.Events) > 1) {
+				t.Errorf("%+v: %s", c, brief(r))
+			}
+		}
+		s.wantNothingHandedDown(market.ID)
+	}
+}
+
+func TestBareReportsAtTheCloudletBesideAnEventCountForIt(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	site := s.rules().Sites["p0"]
+	s.rules().Settings.SiteM = 100
+	s.say(60, "People injured at Tupelo Apartments", within(60, site.Move(110, 40)))
+	s.say(30, "People injured", unpinned)
+	s.want(s.after(2), "medical", 90)
+}
+
+func TestAShelterAwayFromItsCloudletBurnsOnce(t *testing.T) {
+	t.Parallel()
+	const text = "The shelter is on fire|There is a fire in the shelter|Hay un incendio en el refugio"
+	rapid.Check(t, func(t *rapid.T) {
+		v := newValley(t)
+		home, next := v.towns[0], v.towns[2]
+		seen := rapid.SampledFrom([]string{text, "Fire at Tupelo Shelter"}).Draw(t, "witnesses' words")
+		witnesses, others, pinsFrom := rapid.IntRange(8, 30).Draw(t, "witnesses"), rapid.IntRange(1, 40).Draw(t, "others"), rapid.IntRange(0, 1).Draw(t, "pins from")
+		v.tell(next, 10, text, unpinned)
+		for epoch := range 2 {
+			if v.tell(home, others, text, unpinned); epoch == pinsFrom {
+				v.tell(home, witnesses, seen, within(20, home.middle))
+			}
+			v.rank()
+		}
+		r := v.rank()
+		rows := rowsNear(r.Events, home)
+		if len(r.Events) != 2 || len(rows) != 1 || reportersOf(rows) != witnesses+2*others {
+			t.Fatalf("%s", brief(r))
+		}
+		v.wantAt(rows[0], 50, home.middle)
+	})
+}
+
+func TestTheCloudletsOwnShelterIsNotDrawnAtAnother(t *testing.T) {
+	t.Parallel()
+	const text = "The shelter is on fire"
+	for name, elsewhere := range map[string]func(*scene){
+		"a family at home": func(s *scene) { s.say(4, text, within(8, origin)) },
+		"another shelter":  func(s *scene) { s.say(20, text, within(20, origin)); s.say(3, text, within(10, s.rules().Sites["p0"])) },
+	} {
+		s := newScene(t, 1)
+		elsewhere(s)
+		s.say(40, text, unpinned)
+		r := s.after(2)
+		if top := r.Events[0]; top.Reporters < 40 || pointOf(*top.Location).Distance(s.rules().Sites["p0"]) > 100 {
+			t.Errorf("%s: %s", name, brief(r))
+		}
+	}
+}
+
+func TestAnEventThatOnlyEvacueesStillTellOfKeepsItsID(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		text string
+		// neighbours tell of their own homes in the first town, at the same cloudlet as the evacuees.
+		neighbours int
+		keepsID    bool
+	}{
+		{"Tupelo Bridge has collapsed", 0, true}, {"The Zabriski Levee has broken", 0, true}, {"Fire at Mount Zion Church", 2, true},
+		{"Fire at Mount Zion Church", 0, false}, {"Main Street Bridge has collapsed", 0, false},
+	} {
+		s := newScene(t, 2)
+		s.rules().Sites["p1"] = at(24_000, 0)
+		s.sayAt("p0", 20, c.text, within(20, origin))
+		first := s.rank().Events[0]
+		var r *ranking.Ranking
+		for range 9 {
+			s.sayAt("p1", 10, c.text, unpinned)
+			s.sayAt("p1", c.neighbours, "A tree fell on our house", within(3000, origin))
+			r = s.rank()
+		}
+		if top := r.Events[0]; top.ID == first.ID != c.keepsID || top.Location != nil != c.keepsID {
+			t.Errorf("%+v: it was %s, and %s", c, first.ID, brief(r))
+		}
+	}
+}
+
+func TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow(t *testing.T) {
+	t.Parallel()
+	for text, rows := range map[string]int{
+		"A child is trapped in the storm drain behind Walmart|A boy is trapped in a drain at Walmart": 1,
+		"A man is trapped under a truck at Costco|Someone is pinned under a truck at Costco":          1,
+		"Hay una niña atrapada en un carro frente a Walgreens":                                        1,
+		"My son is trapped in his car behind Walmart":                                                 16,
+		"A woman is trapped in her house near Walmart":                                                16,
+		"A man is trapped and has missed his dialysis at DaVita":                                      16,
+	} {
+		eachSeed(t, text, 1, nil, func(s *scene) {
+			texts := strings.Split(text, "|")
+			for i := range int64(16) {
+				s.say(1, texts[int(i)%len(texts)], within(100, at(i%4*800, i/4*800)))
+			}
+			if r := s.after(2); len(r.Events) != rows || reportersOf(r.Events) != 16 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
+func TestOneCrashWithSeveralTroublesIsOneRow(t *testing.T) {
+	t.Parallel()
+	const aftermath = "Tanker on fire on Tupelo Bridge|People injured on Tupelo Bridge|Chlorine leaking from the tanker on Tupelo Bridge|Tupelo Bridge is blocked|Power lines down on Tupelo Bridge"
+	for _, text := range []string{aftermath + "|A tanker truck crashed on Tupelo Bridge", "Explosion at Tupelo School|Fire at Tupelo School|Gas leak at Tupelo School|People injured at Tupelo School"} {
+		eachSeed(t, text, 1, nil, func(s *scene) {
+			s.say(120, text, within(40, origin))
+			if r := s.after(2); len(r.Events) != 1 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
+func TestAnIDNeverTurnsIntoAnUnrelatedTroubleAtItsBuilding(t *testing.T) {
+	t.Parallel()
+	troubles := append([]telling{{"power", "Power out at Tupelo School", "the power is out"}, {"water", "No drinking water at Tupelo School", "we have no drinking water"}}, sceneTroubles...)
+	isLack := func(tr telling) bool { return tr.kind == "power" || tr.kind == "water" }
+	rapid.Check(t, func(t *rapid.T) {
+		v := newValley(t)
+		home, two := v.towns[0], rapid.Permutation(troubles).Draw(t, "troubles")[:2]
+		first, strays, goesOn := rapid.IntRange(6, 40).Draw(t, "first"), rapid.IntRange(0, 4).Draw(t, "strays"), rapid.IntRange(0, 5).Draw(t, "goes on")
+		second, texts := rapid.IntRange(10, 90).Draw(t, "second"), two[1].alone
+		if rapid.Bool().Draw(t, "some tell of both") {
+			texts += "|" + andAlso(strings.Split(texts, "|")[0], two[0].added)
+		}
+		var was ranking.Event
+		var r *ranking.Ranking
+		for epoch := range 9 {
+			switch where := within(20, home.middle); {
+			case epoch < 2:
+				v.tell(home, first, two[0].alone, where)
+				v.tell(home, strays*epoch, texts, where)
+			default:
+				v.tell(home, goesOn, two[0].alone, where)
+				v.tell(home, second, texts, where)
+			}
+			if r = v.rank(); epoch == 0 {
+				was = r.Events[0]
+			}
+			if slices.ContainsFunc(r.Events, func(e ranking.Event) bool { return e.ID == was.ID && e.Kind != was.Kind }) {
+				t.Fatalf("%s was %q, and %s", was.ID, was.Title, brief(r))
+			}
+		}
+		// A hazard that goes on names the row of the needs at its building.
+		mayBeItsNeed := goesOn > 0 && isLack(two[1]) && !isLack(two[0])
+		if !mayBeItsNeed && reportersOf(ofKind(r, two[1].kind)) < 3*second {
+			t.Fatalf("%d an epoch tell of %s, and %s", second, two[1].kind, brief(r))
+		}
+	})
+}
