@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 )
 
 // ID names an event for ever. A lower ID is an older event.
@@ -153,6 +154,12 @@ type Former struct {
 
 // LogScoreOf returns the LogScore of an event with a score.
 func LogScoreOf(score int64) int64 { return min((lg(max(score, 1))+bit/2)/bit, MaxLogScore) }
+
+// CrowdLogScore returns the least LogScore of an event with a crowd of witnesses. When few report, one household makes an event.
+func CrowdLogScore(r *rules.Rules) int64 {
+	const leastCrowd = 10
+	return LogScoreOf(leastCrowd * int64(max(r.Settings.Window, 1)))
+}
 
 // Disc is a part of an event's shape.
 type Disc struct {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
 
@@ -85,7 +86,11 @@ func (s *sample) joinAlongside(grounds [][]*spot) [][]*spot {
 		}
 	}
 	for i := range grounds {
-		if j, found := s.alongside(i, grounds, groundOf); found {
+		j, found := s.alongside(i, grounds, groundOf)
+		if !found {
+			j, found = s.acrossChanceGap(i, grounds, groundOf)
+		}
+		if found {
 			for _, p := range grounds[i] {
 				groundOf[p] = j
 			}
@@ -112,6 +117,36 @@ func (s *sample) alongside(own int, grounds [][]*spot, groundOf map[*spot]int) (
 		}
 	}
 	return 0, false
+}
+
+// acrossChanceGap returns another ground of a flood or the like, if both are as dense as anywhere up to a gap that chance may leave among so few pins.
+func (s *sample) acrossChanceGap(own int, grounds [][]*spot, groundOf map[*spot]int) (ground int, found bool) {
+	// A gap with room for so many pins is left empty in about one flood in a million.
+	const mostMissing = 20
+	spots := grounds[own]
+	if len(spots) == 0 || len(spots) > mostThinned || !s.kinds.Of(spots[0].kind).Spreads() {
+		return 0, false
+	}
+	var a, b *spot
+	near, least := s.spotsOfKind[spots[0].kind], square(neighbourScenes*s.sceneM)
+	for _, p := range spots {
+		near.near(p.at, geo.Sqrt(least), func(q *spot, squared int64) {
+			if other, known := groundOf[q]; known && other != own && squared < least {
+				a, b, least = p, q, squared
+			}
+		})
+	}
+	if a == nil {
+		return 0, false
+	}
+	pinsAround := func(at geo.Point) (n int64) {
+		near.near(at, geo.Sqrt(least)-1, func(q *spot, _ int64) { n += int64(len(q.pins)) })
+		return n
+	}
+	usual := quantile(somePins(slices.Concat(spots, grounds[groundOf[b]])), 50, func(it *item) int64 { return pinsAround(it.Place) })
+	beside := pinsAround(a.at) + pinsAround(b.at)
+	// Each count is of ground that is twice as long as the gap.
+	return groundOf[b], usual+beside <= 4*mostMissing && 3*beside >= 2*usual
 }
 
 // somePins returns enough pins to stand for some spots.

@@ -51,7 +51,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	e.Reach = updateReach(&e, g, may)
 	e.Reach.Shelter = wasShelter || slices.ContainsFunc(g.bare, isAtPresumedShelter)
 	e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, g.bySite()))
-	e.LogScore = updateLogScore(e.LogScore, g, may)
+	e.LogScore = s.updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
 	if may > extend {
@@ -87,10 +87,11 @@ func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
 	return hearsay || relisted || fled || deserted && s.placeTakenBack(e, g)
 }
 
-// updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.
-func updateLogScore(old int64, g *group, may latitude) int64 {
-	logScore := catalog.LogScoreOf(g.score)
-	if may == refit || may == amend && max(logScore-old, old-logScore) > 1 {
+// updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it. A rise to a
+// crowd's is never put off, since its calls travel one by one until then.
+func (s *sample) updateLogScore(old int64, g *group, may latitude) int64 {
+	logScore, crowd := catalog.LogScoreOf(g.score), catalog.CrowdLogScore(s.rules)
+	if may == refit || may == amend && max(logScore-old, old-logScore) > 1 || old < crowd && logScore >= crowd {
 		return logScore
 	}
 	return old

@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -91,9 +90,11 @@ func TestAFloodIsOneEventWhereverTheEdgeFalls(t *testing.T) {
 	})
 }
 
-// One draw in 3,000 is like this one, wherever the edge falls.
+// One draw in 3,000 leaves a gap like this one's, of 470 m.
 func TestAFloodIsOneEventHoweverItsPinsFall(t *testing.T) {
-	knownbug.Always(t, "even-flood-parts", floodAcross(t, 0, 0x420))
+	if err := floodAcross(t, 0, 0x420); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestABridgeThat400CloudletsNameInTenWaysIsOneEvent(t *testing.T) {

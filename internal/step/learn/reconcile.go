@@ -299,6 +299,6 @@ func (d *draft) revised(s *sample, p *prior, bars *bars) catalog.Event {
 	if may == refit || p.Stale || d.missed(p) || !p.live || !bars.of(p.heir).light(p.heir) {
 		return s.update(e, p.heir, may)
 	}
-	e.LogScore = updateLogScore(e.LogScore, p.heir, may)
+	e.LogScore = s.updateLogScore(e.LogScore, p.heir, may)
 	return e
 }

@@ -3,8 +3,6 @@ package events
 import (
 	"math/rand/v2"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestTwoLandmarksPartNoFloodThatAllNameAlike(t *testing.T) {
@@ -29,7 +27,9 @@ func TestTwoLandmarksPartNoFloodThatAllNameAlike(t *testing.T) {
 	if err := floods("", ""); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Always(t, "two-landmarks-part-a-flood", floods("near Lincoln School ", "near Grace Church "))
+	if err := floods("near Lincoln School ", "near Grace Church "); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestManyEvacueesWhoNameTheTownMakeNoSecondRow(t *testing.T) {
