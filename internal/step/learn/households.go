@@ -20,7 +20,9 @@ func (s *sample) partHouseholds() {
 			continue
 		}
 		members := g.members()
-		pleas := filter(members, func(it *item) bool { return it.Danger && it.pinned && it.Wording != feature.OfAPasserBy && it.spot != nil && it.certain() })
+		pleas := filter(members, func(it *item) bool {
+			return it.Danger && it.pinned && it.Wording != feature.OfAPasserBy && it.spot != nil && it.certain()
+		})
 		scenes := areas(pleas, func(it *item) cell { return cellOf(it.Place, s.sceneM) })
 		if len(scenes) < 2 || 2*len(scenes) <= len(members) {
 			continue
