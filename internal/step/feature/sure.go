@@ -158,7 +158,7 @@ var (
 // isPassive reports whether something was done to the subject. People mostly do what helps.
 func (r *reading) isPassive(s statement) bool {
 	for i := s.from; i+1 < s.to; i++ {
-		w, next := r.tokens[i].own, r.tokens[i+1].spelling()
+		w, next := r.tokens[i].own, r.tokens[i+1].own
 		if isDone := strings.HasSuffix(next.text, "ed") && toneOf(next)&^toneTamed == 0 && next.text != "used"; w.symbol == "been" && next.text != "back" || w.cue&(cueVerb|cuePast) != 0 && isDone {
 			return true
 		}

@@ -82,7 +82,8 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 		return isAway(scene) && !r.isHere(scene)
 	}
 	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.placedAt(c.from) }
-	return len(r.hits) == 0 && slices.ContainsFunc(r.candidates, isUnlisted)
+	// Those who are trapped themselves, and reach the station's network, only say what it is called.
+	return len(r.hits) == 0 && !r.pleadsForSelf(f) && slices.ContainsFunc(r.candidates, isUnlisted)
 }
 
 // boxIsOfTheStation reports whether each word of the place box is one for a station or a part of it. Any other may be a name, however

@@ -44,7 +44,7 @@ func TestTheTickForHereOverridesNoTypedAddress(t *testing.T) {
 	for _, text := range []string{"A child is unconscious at Thibault School", "My son is trapped at the Ibis Motel"} {
 		check(report.Report{Text: text}, false, false)
 	}
-	for _, text := range []string{"A child is unconscious in the gym", "Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
+	for _, text := range []string{"A child is unconscious in the gym", "We are trapped at Magnolia Care Home", "Maria has had no insulin for 3 days", "We have 40 people and 2 Haitian babies with no water", "My mother Odile, 84, has collapsed", "Fire in room 12"} {
 		check(report.Report{Text: text}, true, false)
 	}
 }
