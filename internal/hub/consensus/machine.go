@@ -62,8 +62,8 @@ type machine struct {
 	// copied is told the size of each snapshot that is taken.
 	copied   func(bytes int64) error
 	applying stopwatch.Watch
-	// keepsLogTo, if set, is when the next snapshot may be taken.
-	keepsLogTo atomic.Pointer[time.Time]
+	// keepsLogTo has, for each follower that is catching up, the time.Time at which the next snapshot may be taken.
+	keepsLogTo sync.Map
 	// committed is the last entry that this process has applied.
 	committed atomic.Pointer[witness.Commit]
 
@@ -171,8 +171,10 @@ func (m *machine) await(ctx context.Context, index uint64) error {
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
-	if until := m.keepsLogTo.Load(); until != nil && time.Now().Before(*until) {
-		return nil, errors.New("another hub is still catching up from the last one")
+	for _, until := range m.keepsLogTo.Range {
+		if time.Now().Before(until.(time.Time)) {
+			return nil, errors.New("another hub is still catching up from the last one")
+		}
 	}
 	p, _ := m.now()
 	hubLedger, err := m.ledger.Copy()

@@ -63,7 +63,7 @@ func (g *gate) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, request *
 		}
 	}()
 	if *reply, err = g.node.sendSnapshot(ctx, id, request, data); err != nil {
-		g.node.machine.keepsLogTo.Store(nil)
+		g.node.machine.keepsLogTo.Delete(id)
 	}
 	if refusal, isRefused := errors.AsType[*peers.Refusal](err); isRefused && refusal.Reason == errDamagedSnapshot.Error() {
 		g.store.snapshots.askForAnother()
@@ -117,7 +117,7 @@ func (t transfer) sendParts(ctx context.Context, data io.Reader, size int64) err
 				return err
 			})
 			if took := time.Since(began); took > snapshotCheck {
-				t.node.machine.keepsLogTo.Store(new(time.Now().Add(max(took, leastHold))))
+				t.node.machine.keepsLogTo.Store(t.to, time.Now().Add(max(took, leastHold)))
 			}
 			return err
 		})

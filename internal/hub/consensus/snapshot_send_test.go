@@ -8,6 +8,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
@@ -83,5 +86,22 @@ func TestAHubThatHasPartedTakesASnapshotAndReplaysNothing(t *testing.T) {
 	awaitEpoch(t, returned, 10)
 	if taken := must(returned.gate.Load().store.snapshots.List()); len(taken) == 0 {
 		t.Error("it has replayed the log")
+	}
+}
+
+func TestAFailedTransferEndsOnlyItsOwnFollowersHoldOnTheLog(t *testing.T) {
+	t.Parallel()
+	hubs := settings(t)
+	nodes := []running{start(t, hubs[0]), start(t, hubs[1]), start(t, hubs[2])}
+	leader := publish(t, nodes, 10)
+	n, slow, dead := nodes[leader], (leader+1)%3, (leader+2)%3
+	nodes[slow].stop()
+	nodes[dead].stop()
+	n.machine.keepsLogTo.Store(raft.ServerID(hubs[slow].ID), time.Now().Add(time.Hour))
+	if n.gate.Load().InstallSnapshot(raft.ServerID(hubs[dead].ID), "", &raft.InstallSnapshotRequest{}, &raft.InstallSnapshotResponse{}, nil) == nil {
+		t.Fatal("a dead hub has taken a snapshot")
+	}
+	if _, err := n.machine.Snapshot(); err == nil {
+		t.Error("the log that the slow hub needs may be compacted")
 	}
 }
