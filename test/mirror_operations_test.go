@@ -54,3 +54,33 @@ func TestAPleaThatANewDiskHoldsDuringADrillArrivesAndIsReal(t *testing.T) {
 		})
 	}
 }
+
+// An older disk knows of the drill, so its form says that this is an exercise while it holds reports for its mirror.
+func TestAnActorsCallThatAnOlderDiskHoldsEndsWithTheDrill(t *testing.T) {
+	m := startMirrored(t)
+	awaitCall := func(words string) {
+		m.awaitReply(http.MethodGet, m.Cluster.Hubs[0].URL+"/v1/calls", m.Token, "", words)
+	}
+	plead := func(id, reporter, street string) {
+		m.send(0, &report.Report{ID: id, Reporter: reporter, Text: "We are trapped at 12 " + street, Danger: true})
+	}
+	m.await("complete", complete)
+	m.startOperation("spring", "--drill")
+	m.awaitReply(http.MethodGet, m.Cluster.Hubs[0].URL+"/v1/rankings/latest", m.Token, "", `"complete":true`)
+	older := m.image(m.cloudlet)
+	m.post("a")
+	m.awaitCaughtUp()
+	m.halt(m.mirror)
+	m.swapDisk(m.cloudlet, older)
+	m.cloudlet.Revive()
+	m.awaitStatus("holding", func(s status.Cloudlet) bool { return s.Reports == "held" })
+	plead("1", "actor", "Elm Street")
+	plead("2", "actor", "Ash Street")
+	awaitCall("Ash Street")
+	m.startOperation("storm")
+	plead("3", "ana", "Oak Avenue")
+	awaitCall("Oak Avenue")
+	if calls := m.read("/v1/calls"); strings.Contains(calls, "actor") {
+		t.Errorf("the storm has the actor's call: %s", calls)
+	}
+}

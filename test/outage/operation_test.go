@@ -158,8 +158,9 @@ func TestARealOperationEndsOnlyWithItsCallsCarriedOver(t *testing.T) {
 	r.crest("operation", "start", "second", "--carry", "--wait", "0s")
 	r.wantCalls(map[string]call.State{open: call.Acknowledged})
 	r.wantText("/v1/calls/"+open, "Boat 7")
-	_, incidents := r.request(http.MethodGet, "/v1/incidents", "")
-	knownbug.Always(t, "carry-leaves-incidents", errorIf(!bytes.Contains(incidents, []byte("Engine 4")), "an assigned incident is only in the ended operation"))
+	if _, incidents := r.request(http.MethodGet, "/v1/incidents", ""); !bytes.Contains(incidents, []byte("Engine 4")) {
+		t.Fatal("an assigned incident is only in the ended operation")
+	}
 	r.decide(open, call.Closed)
 	r.without(far)
 	r.refuses("may have pleas that wait at p2", "operation", "start", "third", "--drill")

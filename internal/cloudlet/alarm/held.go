@@ -199,7 +199,9 @@ func (h *heldReports) withoutSeqs(b *call.Batch, cursor *call.Cursor) {
 			continue
 		}
 		// A wait leaves out the time on the link, which varies. So it would not keep one sender's messages in order.
-		if h.firstSent[c.Reporter] = cmp.Or(h.firstSent[c.Reporter], c.Seq); h.firstSent[c.Reporter] == c.Seq || c.Sender() == "" {
+		// But without one, an actor's message that comes again after the drill would pass for real.
+		c.HeldInADrill = h.log.WasHeldInADrill(c.Seq - h.logged)
+		if h.firstSent[c.Reporter] = cmp.Or(h.firstSent[c.Reporter], c.Seq); h.firstSent[c.Reporter] == c.Seq || c.Sender() == "" || c.HeldInADrill {
 			c.Waited = now.Sub(cmp.Or(h.seen[c.Seq], now))
 		}
 		c.Seq = 0

@@ -11,8 +11,8 @@ import (
 	"crest/internal/model/operation"
 )
 
-// mostKept bounds all shares' Kept together, which are written with every commit, in one entry.
-const mostKept = 400_000
+// mostKept bounds the seqs that all shares list together, since those are written with every commit, in one entry.
+const mostKept = operation.MostCarried + 100_000
 
 // Follow gives each operation that is new to the log its share. That waits for the hub's clock.
 // Afterwards, whatever was read from the log in an earlier operation must be forgotten.
@@ -55,7 +55,12 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 			return err
 		}
 		next = next.withFetched(lacked, lacked) // They have had no link to leave by.
-		if now.Shares = append(now.Shares, next); now.kept() > mostKept {
+		now.Shares = append(now.Shares, next)
+		for j := 0; j < len(now.Shares)-1 && now.kept() > mostKept; j++ { // Nothing reads an ended operation's calls from the log.
+			old := &now.Shares[j]
+			old.Kept, old.Overlooked, old.Recalled, old.Settled = nil, nil, nil, nil
+		}
+		if now.kept() > mostKept { // The hubs of an earlier release have allowed that.
 			slog.Error("too many calls go on to the next operation, so it gets all of the last one's reports, and a purge leaves them", "calls", len(next.Kept))
 			now.Shares[len(now.Shares)-1] = share{Operation: o.ID, Floor: ended.Floor, Began: next.Began, Warning: next.Warning, Kept: ended.Kept}
 		}

@@ -167,6 +167,11 @@ func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
 	return err
 }
 
+// WasHeldInADrill reports whether the form said "exercise" for the held report at a place.
+func (s *Store) WasHeldInADrill(place uint64) bool {
+	return s.openedInADrill && place > s.current.Load().HeldUnwarned
+}
+
 // ScanHeld calls fn for the held reports after a place, in the order of their arrival. They have no Seq.
 func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error) error {
 	for {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
@@ -50,7 +49,7 @@ func TestOneCarriedCallTooManyLeavesTheRestBehind(t *testing.T) {
 	if s.IsOfAnEndedOperation(1) {
 		t.Fatal("the call is not carried")
 	}
-	knownbug.Always(t, "many-carried-calls-keep-all", wrongIfShown(t, s, 1, 2, "goes on, although it was counted and is no call"))
+	must(t, wrongIfShown(t, s, 1, 2, "goes on, although it was counted and is no call"))
 }
 
 func TestARetryOfACorrectionIsARepeatAfterItsTargetHasStayedBehind(t *testing.T) {

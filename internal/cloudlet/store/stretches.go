@@ -9,8 +9,13 @@ import (
 type stretches [][2]uint64
 
 func (all stretches) has(seq uint64) bool {
-	i := sort.Search(len(all), func(i int) bool { return all[i][1] >= seq })
+	i := all.from(seq)
 	return i < len(all) && all[i][0] < seq
+}
+
+// from returns the place of the first that has a seq, or a later one.
+func (all stretches) from(seq uint64) int {
+	return sort.Search(len(all), func(i int) bool { return all[i][1] >= seq })
 }
 
 func (all stretches) without(after, through uint64) (left stretches) {

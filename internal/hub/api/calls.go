@@ -143,7 +143,7 @@ func (s *server) presentRows(reader access.Holder, rows []calls.Row, now time.Ti
 			s.redactCall(row)
 		}
 		row.Weigh(now)
-		if row.Provisional, row.VersionOf = s.Provisional, s.Calls.Offset; row.SenderCalls != nil {
+		if row.Provisional, row.VersionOf = s.Provisional, row.VersionOf+s.Calls.Offset; row.SenderCalls != nil {
 			row.SenderCalls.SeenAll += s.Calls.Offset
 		}
 		isUnseen := func(p calls.Past) bool { return p.Message != nil && !s.WasSeen(p.Producer, p.Seq) }

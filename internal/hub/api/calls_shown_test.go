@@ -19,6 +19,8 @@ type sights map[string]int
 func (s sights) Sees(id string, version int)    { s[id] = version }
 func (sights) MayLack(string, int, uint64) bool { return false }
 
+func (sights) RereadsAfterRefusal(string) bool { return false }
+
 func TestOnlyTheRowsInAReplyCountAsRead(t *testing.T) {
 	h := elmStreet(t)
 	h.Call("p0", apitest.Hurry(4, apitest.AtElm(1, 12), "hurry"), apitest.Hurry(5, apitest.AtElm(3, 20), "hurry"))

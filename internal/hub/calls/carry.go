@@ -232,7 +232,9 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 			u.Closed = append(u.Closed, m.Key)
 		}
 		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || isKnown && m.Seq > through) {
-			u.Unsent[m.Home()] = append(u.Unsent[m.Home()], call.Stub{Origin: m.Origin})
+			for _, origin := range originsOf(&m.Call) {
+				u.Unsent[origin.Producer] = append(u.Unsent[origin.Producer], call.Stub{Origin: origin})
+			}
 		}
 	}
 	u.ids.Past = all.encode()

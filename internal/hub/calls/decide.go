@@ -148,7 +148,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time, 
 			return errRepeated
 		case named == nil:
 			return ErrNotFound
-		case r.mayBeOfLostHistory(named, d), r.isDoubted(ctx, named, d):
+		case r.isDoubted(ctx, named, d):
 			return ErrMissed
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead

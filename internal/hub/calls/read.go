@@ -87,7 +87,7 @@ type Row struct {
 	// a late message has taken them there, or they may be about this household too.
 	Version int `json:"version"`
 	Moved   int `json:"moved,omitempty"`
-	// VersionOf, at a node that works by itself, names the journal that Version counts in. The hubs' is 0.
+	// VersionOf names the history that Version counts in. It is 0 at the hubs, unless the row has had news since a restore.
 	VersionOf uint64 `json:"version_of,omitempty"`
 	// History holds some of the rest, newest first. If it has any, it goes back to the oldest of a household's last 50 messages that no commander has seen.
 	History []Past `json:"history"`
@@ -226,7 +226,7 @@ func (x index) present(r *row, through, limit int) Row {
 	shown := Row{
 		ID: r.ID, State: r.State(), Message: *messageOf(&heading), BeganAt: r.listing.Producer, Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
-		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
+		Version: r.Version, VersionOf: r.Retold, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
 	shown.Name = address.Of(&q.quote(r.Named).Call).Text

@@ -36,7 +36,7 @@ func (r *Register) ruleOnAll(ctx context.Context, d call.Decision, rows []call.S
 		}
 		unchanged = slices.DeleteFunc(slices.Clone(rows), func(seen call.Sight) bool {
 			one, named := d.On(seen), x.rowByID(hashOf(seen.ID))
-			return x.check(one) != nil || r.mayBeOfLostHistory(named, one) || r.isDoubted(ctx, named, one)
+			return x.check(one) != nil || r.isDoubted(ctx, named, one)
 		})
 		return allow(x)
 	})

@@ -14,6 +14,8 @@ type Reader interface {
 	Sees(id string, version int)
 	// MayLack reports whether the reader may not have seen a row's last news, which came at a version of the row and at a Counts.Version.
 	MayLack(id string, version int, at uint64) bool
+	// RereadsAfterRefusal notes that a decision on a row is refused, unless the reader has been shown the row since the last such.
+	RereadsAfterRefusal(id string) bool
 }
 
 type readerKey struct{}
@@ -38,18 +40,18 @@ func (r *Register) isDoubted(ctx context.Context, named *row, d *call.Decision) 
 	if d.Seen == 0 || d.Undo != 0 {
 		return false
 	} else if d.SeenOf != nil {
-		return *d.SeenOf != r.Offset && (news > 1 || named.Ended != 0)
+		return *d.SeenOf != r.Offset+named.Retold && (news > 1 || named.Ended != 0 || named.Retold != 0)
 	}
 	reader, isKnown := ctx.Value(readerKey{}).(Reader)
+	if named.Retold != 0 && r.isFirstAfterRestore(named, d) && (!isKnown || !reader.RereadsAfterRefusal(named.ID)) {
+		return true
+	}
 	return isKnown && news > 1 && reader.MayLack(named.ID, news, max(named.Raised, named.NotedAt))
 }
 
-// mayBeOfLostHistory is true of each author's first decision on a row that has had news since a restore. The version that they
-// saw may be of the history that was lost, with other words in it. No number can tell, so they are asked once to read it again.
-func (r *Register) mayBeOfLostHistory(named *row, d *call.Decision) bool {
-	if givesVersion := d.Seen != 0 && d.Undo == 0; !givesVersion || named.Retold == 0 {
-		return false
-	}
+// isFirstAfterRestore is true of each author's first decision on a row that has had news since a restore. The version that they saw may be
+// of the history that was lost, with other words in it. Unless they say which history that was, they are asked once to read it again.
+func (r *Register) isFirstAfterRestore(named *row, d *call.Decision) bool {
 	type view struct {
 		row, by string
 		restore uint64

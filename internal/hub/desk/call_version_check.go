@@ -52,7 +52,9 @@ type look struct{ reader, row uint64 }
 type reader struct {
 	name uint64
 	// looks has the newest version that each has shown. One that is forgotten costs a 409 at most.
-	looks        *lru.Cache[look, int]
+	looks *lru.Cache[look, int]
+	// refusals has the rows on which each was refused.
+	refusals     *lru.Cache[look, struct{}]
 	shared       uint64
 	isOneHistory func() bool
 }
@@ -66,12 +68,23 @@ func (r *reader) MayLack(id string, version int, at uint64) bool {
 	return at > r.shared && seen < version && !r.isOneHistory()
 }
 
+func (r *reader) RereadsAfterRefusal(id string) bool {
+	own := look{r.name, xxhash.Sum64String(id)}
+	hasReread := r.refusals.Contains(own) && r.looks.Contains(own)
+	if r.refusals.Remove(own); !hasReread {
+		r.refusals.Add(own, struct{}{})
+		r.looks.Remove(own)
+	}
+	return hasReread
+}
+
 // checkingVersions doubts no news up to the Counts.Version that every hub shares.
 func checkingVersions(next http.Handler, shared uint64, allAreHome func(context.Context) bool) http.Handler {
 	looks, _ := lru.New[look, int](1 << 17) // That size is valid.
+	refusals, _ := lru.New[look, struct{}](1 << 12)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host, _, _ := net.SplitHostPort(r.RemoteAddr) // The server has set it.
-		asker := &reader{xxhash.Sum64String(host + " " + api.TokenOf(r)), looks, shared, sync.OnceValue(func() bool { return allAreHome(r.Context()) })}
+		asker := &reader{xxhash.Sum64String(host + " " + api.TokenOf(r)), looks, refusals, shared, sync.OnceValue(func() bool { return allAreHome(r.Context()) })}
 		next.ServeHTTP(w, r.WithContext(calls.WithReader(r.Context(), asker)))
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 	"crest/internal/model/rules"
-	"crest/internal/step"
 )
 
 const anasCall = "C-p1-1"
@@ -24,8 +23,6 @@ const anasCall = "C-p1-1"
 // journalWithAnasCall returns the calls of a node that works by itself.
 func journalWithAnasCall(t *testing.T, node string, box *outbox.Box) *journal {
 	d := &Desk{Dir: t.TempDir(), Seed: ledger.Seed{Rules: rules.Default()}, Outbox: box, API: api.Options{Hub: node}}
-	d.Ledger = must(ledger.Branch(t.TempDir(), ledger.Seed{Rules: d.Seed.Rules, State: step.Start()}))
-	t.Cleanup(func() { _ = d.Ledger.Close() })
 	j := must(d.openCalls())
 	var following sync.WaitGroup
 	following.Go(func() { _ = d.Calls.Follow(t.Context()) })

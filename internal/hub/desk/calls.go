@@ -113,8 +113,8 @@ func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 
 // outlastsDrill reports whether a new decision is on a real caller's row, in a drill or after one.
 func (j *journal) outlastsDrill(d *call.Decision) (bool, error) {
-	if isReal := j.desk.Ledger.RealInTheDrill(); isReal != nil {
-		return j.desk.Calls.NamesRealRow(&d.Effect, isReal)
+	if j.desk.Seed.Rules.Settings.Drill {
+		return j.desk.Calls.NamesRealRow(&d.Effect, j.desk.Ledger.RealInTheDrill())
 	}
 	return slices.ContainsFunc(j.desk.Operations, func(o operation.Operation) bool { return o.Drill }), nil
 }

@@ -47,9 +47,9 @@ type Minority struct {
 func (m *Minority) WithFront(options api.Options, committed http.Handler) http.Handler {
 	if m.Members.Network != nil {
 		isHome.Serve(m.Members.Network, m.isHome)
-		committed = checkingVersions(committed, 0, m.allAreHome)
 	}
-	committed = m.onceHome(committed)
+	isOneHistory := func(ctx context.Context) bool { return m.Members.Network == nil || m.allAreHome(ctx) }
+	committed = m.onceHome(checkingVersions(committed, 0, isOneHistory))
 	m.front.Opens = func(r *http.Request) bool {
 		_, known := options.Tokens.Identify(api.TokenOf(r))
 		return known

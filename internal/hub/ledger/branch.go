@@ -59,7 +59,7 @@ func Branch(dir string, seed Seed) (*Ledger, error) {
 func (seed Seed) isReal(producer string, c *call.Call) bool {
 	m, drill := operation.OfCall(producer, c), seed.Operations.Running()
 	warning, isKnown := seed.Warnings[producer]
-	return m.NoDrill || drill.ID != 0 && (isKnown && warning.Missed(c.Seq) || seed.Operations.WasRealBefore(drill.ID, m))
+	return m.NoDrill || drill.ID != 0 && (isKnown && !c.HeldInADrill && warning.Missed(c.Seq) || seed.Operations.WasRealBefore(drill.ID, m))
 }
 
 // markBranch has a branch's rankings say what they are, and its first step what it starts from.

@@ -48,6 +48,8 @@ type Beginning struct {
 	Closed []uint64 `json:"closed,omitempty"`
 	// RealCallers are as in a Handover, and are kept once for all.
 	RealCallers []uint64 `json:"real_callers,omitempty"`
+	// Incidents is nil unless they go along.
+	Incidents *CarriedIncidents `json:"incidents,omitempty"`
 	// Trace may be given after a restore. If it is of the operation that begins again, that one's events keep their IDs.
 	Trace *Trace `json:"trace,omitempty"`
 }
@@ -72,7 +74,7 @@ type beganFact struct {
 	Former *formerRules `json:"former,omitempty"`
 	// AfterRestore means that the operation had begun before, in a history that was lost.
 	AfterRestore bool `json:"after_restore,omitempty"`
-	// Events are those that it had there. They do not outlast it.
+	// Events are those that it had there, or else those of the incidents that it takes over. They do not outlast it.
 	Events step.Remembered `json:"events,omitzero"`
 }
 
@@ -307,7 +309,8 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		}
 		e.marks[id] = mark
 	}
-	return e, nil
+	err := m.takeIncidents(b.Incidents, &e)
+	return e, err
 }
 
 func (m *memory) checkBeginning(b *Beginning) error {
@@ -368,7 +371,7 @@ func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
 			return m.NoDrill
 		}
 		// Its cloudlet may have been away since an earlier drill. One that is held has seq 0, and is on a disk that may not know of this one.
-		wasUnwarned := o.progress[operation.CloudletNode(producer)].Missed(c.Seq)
+		wasUnwarned := !c.HeldInADrill && o.progress[operation.CloudletNode(producer)].Missed(c.Seq)
 		if isACopy := m.Home != producer; isACopy { // Its counter is no higher than its seq at home.
 			wasUnwarned = wasUnwarned || c.Origin.Counter <= o.progress[operation.CloudletNode(m.Home)].LastMissed()
 		}

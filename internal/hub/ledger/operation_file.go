@@ -108,6 +108,9 @@ func (l *Ledger) nextFile(b *Beginning, e effect, index uint64) (records []recor
 		add(factsBucket, number(last+n), fact{Calls: n, Continues: n > 1})
 		add(callsBucket, number(n), entry)
 	}
+	for i, h := range cmp.Or(b.Incidents, &CarriedIncidents{}).Handlings {
+		add(factsBucket, number(last+uint64(len(entries)+i+1)), fact{Handled: &h})
+	}
 	add(metaBucket, rulesKey, m.editions[0].rules)
 	add(volumesBucket, nowKey, volumes)
 	add(photosBucket, nowKey, savedPhotos{After: last, HiddenShots: m.hiddenShots})

@@ -51,6 +51,9 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 	for m := range left.Messages {
 		if h, known := all[m.Producer]; known && m.Seq != 0 {
 			h.Carried = append(h.Carried, m.Seq)
+			for _, witness := range m.Witnesses() {
+				h.Unfetched = append(h.Unfetched, call.Stub{Origin: witness})
+			}
 			all[m.Producer] = h
 		}
 	}

@@ -138,7 +138,16 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 	}
 	// The time is taken after the cursors, so a cloudlet sends again whatever the drill has got of the next operation's calls.
 	b := s.beginning(left, r, s.Clock.Now())
+	for id, h := range b.Handovers {
+		if n := len(h.Carried) + len(h.Unfetched) + len(h.Answered) + len(h.Closed); n > operation.MostCarried {
+			const reason = "%s would have to carry %d messages, and can carry %d; close some of its calls first"
+			return ended, &ledger.Conflict{Reason: fmt.Sprintf(reason, id, n, operation.MostCarried)}
+		}
+	}
 	for try := 1; ; try++ { // Few decisions are in doubt, and asking again about those is cheap.
+		if r.Carry {
+			b.Incidents = s.Ledger.IncidentsInHand(s.Clock.Now())
+		}
 		if b.Refused, b.Judged, err = s.Calls.RefusedAfter(ctx, b.CallsSeen); err != nil {
 			return ended, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
 		}

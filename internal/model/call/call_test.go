@@ -42,7 +42,7 @@ func FuzzMessages(f *testing.F) {
 		Named: []report.OriginID{ofBoot(3).Origin, ofBoot(1).Origin}, Nameless: []report.OriginID{{Producer: "p2", Counter: 8}},
 	}}}
 	cursor := &Cursor{Reread: Mark{5, 6}, OldThrough: 3, OldBefore: time.UnixMilli(1e12).UTC()}
-	batch.Calls[1].Facts = Facts{1<<63 | 2, Persons{true, true, true, []uint16{0, NounHashes - 1}}, true, true, true, true, true, true, Eithers, true, true, true, Retraction, Foreign, cursor.OldBefore, true, true, true, true}
+	batch.Calls[1].Facts = Facts{1<<63 | 2, Persons{true, true, true, []uint16{0, NounHashes - 1}}, true, true, true, true, true, true, true, Eithers, true, true, true, Retraction, Foreign, cursor.OldBefore, true, true, true, true}
 	batch.Calls[2].WasLate, batch.Calls[2].OldJudgements = true, OldJudgements{true, true, true, true, true, true, true, true, true}
 	batch.Calls = append(batch.Calls, ofBoot(9))
 	batch.Calls[len(batch.Calls)-1].Kind, batch.Calls[len(batch.Calls)-1].PleaChance = DoubtfulKind, 4

@@ -24,6 +24,8 @@ type Facts struct {
 	DeniesDanger bool `json:"denies_danger,omitempty"`
 	// DeniesDrill means that its sender says that it is no drill, during one or soon after.
 	DeniesDrill bool `json:"denies_drill,omitempty"`
+	// HeldInADrill means that it has no seq yet, and that its form has said "exercise".
+	HeldInADrill bool `json:"held_in_a_drill,omitempty"`
 
 	// Whose says whom a later message puts at its place.
 	Whose Whose `json:"whose,omitempty"`
@@ -128,8 +130,9 @@ const (
 	reliefFact = whoseFact << 2
 	choiceMask = 3
 
-	deniesDrillFact = reliefFact << 2
-	factBits        = 25
+	deniesDrillFact  = reliefFact << 2
+	heldInADrillFact = 1 << 25
+	factBits         = 26
 )
 
 func (x *Facts) bits() uint64 {
@@ -138,7 +141,7 @@ func (x *Facts) bits() uint64 {
 		x.AboutSenderOnly, x.Hazards != 0, p.Any, len(p.Nouns) > 0, p.Male, p.Female, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender,
 		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField, x.DeniesDanger, x.HarmlessRemarks,
 	) | uint64(x.Language&choiceMask)*languageFact | uint64(x.Whose&choiceMask)*whoseFact | uint64(x.Relief&choiceMask)*reliefFact |
-		bitsOf(x.DeniesDrill)*deniesDrillFact
+		bitsOf(x.DeniesDrill)*deniesDrillFact | bitsOf(x.HeldInADrill)*heldInADrillFact
 }
 
 // write gives Written as a step from the time at which the report was received.
@@ -162,7 +165,7 @@ func readFacts(f fields, received time.Time) (x Facts) {
 	x.AboutSenderOnly, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender = has(aboutSenderFact), has(newSubjectFact), has(onlyPlaceFact), has(mentionsSenderFact)
 	x.LeadsFromOther, x.PlacesNobody, x.Here, x.DeniesDanger = has(leadsFromOtherFact), has(placesNobodyFact), has(hereFact), has(deniesDangerFact)
 	x.Vague, x.Uncounted, x.PeopleInField, x.HarmlessRemarks = has(vagueFact), has(uncountedFact), has(peopleInFieldFact), has(harmlessRemarksFact)
-	x.DeniesDrill = has(deniesDrillFact)
+	x.DeniesDrill, x.HeldInADrill = has(deniesDrillFact), has(heldInADrillFact)
 	x.Persons = Persons{Any: has(anyPersonFact), Male: has(maleFact), Female: has(femaleFact)}
 	x.Language, x.Whose, x.Relief = Language(bits/languageFact&choiceMask), Whose(bits/whoseFact&choiceMask), Relief(bits/reliefFact&choiceMask)
 	if has(hazardsFact) {

@@ -1,11 +1,9 @@
 package homeward
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
 	"crest/internal/model/plight"
@@ -42,16 +40,17 @@ func TestASitesDecisionOnAnActorAndAVictimOutlastsTheDrill(t *testing.T) {
 }
 
 func TestAnActorsCallThatIsHeldForTheMirrorEndsWithTheDrill(t *testing.T) {
-	reachesTheStorm := func(seq uint64) bool {
-		e := &call.Entry{Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Calls: []call.Call{{Seq: seq, Received: inTheDrill}}}}}}
+	reachesTheStorm := func(seq uint64, saidExercise bool) bool {
+		e := &call.Entry{Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Calls: []call.Call{{Seq: seq, Received: inTheDrill, Facts: call.Facts{HeldInADrill: saidExercise}}}}}}}
 		return len(WithoutEndedDrills(e, drillAndStorm, func(string) bool { return false }).Deliveries[0].Calls) > 0
 	}
-	if reachesTheStorm(1) {
+	if reachesTheStorm(1, false) {
 		t.Fatal("one that has its seq reaches the storm")
 	}
-	var wrong error
-	if reachesTheStorm(0) {
-		wrong = errors.New("the storm takes it for real")
+	if reachesTheStorm(0, true) {
+		t.Fatal("the storm takes it for real")
 	}
-	knownbug.Always(t, "held-actor-passes-for-real", wrong)
+	if !reachesTheStorm(0, false) {
+		t.Fatal("one whose form did not say \"exercise\" is dropped")
+	}
 }

@@ -24,10 +24,10 @@ func OfReport(r *report.Report) Message {
 	return Message{r.Origin.ID.Producer, r.Origin.Latest, !r.Origin.Latest.IsZero() && r.SaysNoDrill()}
 }
 
-// OfCall takes a message as a cloudlet has read it. One that is held gets no time, since its disk may not have known of a drill.
+// OfCall takes a message as a cloudlet has read it. One that is held gets no time unless its disk has known of a drill.
 func OfCall(producer string, c *call.Call) Message {
 	m := Message{Home: cmp.Or(c.Origin.Producer, producer), NoDrill: c.Plight.Signs&plight.NoDrill != 0}
-	if c.Seq != 0 {
+	if c.Seq != 0 || c.HeldInADrill {
 		m.Received = c.Received
 	}
 	return m

@@ -42,6 +42,9 @@ func (o Order) HadSent(c *call.Call) bool {
 	return false
 }
 
+// MostCarried bounds the messages of one cloudlet that a switch takes along.
+const MostCarried = 300_000
+
 // Handover is what the hubs had from one cloudlet when an operation ended. A zero one says that they had nothing.
 type Handover struct {
 	// Drift is as in an Operation, for this cloudlet alone.
@@ -68,7 +71,7 @@ type Handover struct {
 	Carried []uint64 `json:"carried,omitempty"`
 	// RealCallers has the keys, rising, of the senders whose calls go on from a drill. They are the same for all cloudlets.
 	RealCallers []uint64 `json:"real_callers,omitempty"`
-	// Unfetched gives the origins of the possible pleas that go on too, and whose texts the hubs lack.
+	// Unfetched gives the origins of those that go on too, and whose texts the hubs lack: possible pleas, and calls that travelled as a count.
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
 	// Closed gives those of its messages that were closed, and that it has yet to send, or to have counted.
 	Closed call.Stubs `json:"closed,omitempty"`

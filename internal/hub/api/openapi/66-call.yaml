@@ -81,7 +81,7 @@
           properties: {changed: *integer, left: *integer, undo: *integer, mirrored: *decisionMirrored}
         decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, answer: *callAnswer, report: *crewReport, undo: {type: boolean, description: It took an earlier decision back.}, only_note: {type: boolean, description: It decided nothing.}, site: {type: string, description: The node at which it was made while that worked by itself.}}}
         version: {type: integer, description: The length of its history.}
-        version_of: {type: integer, description: "At a node that works by itself, the history that `version` counts in."}
+        version_of: {type: integer, description: "After a restore, or at a node that works by itself, the history that `version` counts in."}
         history:
           type: array
           description: Its newest messages and decisions, newest first. It reaches back to the oldest of a household's last 50 messages that no commander has seen.
