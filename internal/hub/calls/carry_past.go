@@ -106,12 +106,12 @@ func (s *sorter) wasAnothersID(id string, m *message) bool {
 // closedBefore is the Key of the decision that stands for all those of the ended operations.
 const closedBefore = 1
 
-// keepClosed closes a new message if it is a copy, carried by hand, of what an ended operation has closed. It is not left out,
+// keepClosed closes a new message if it is a copy, carried by hand or by a node that was cut off, of what an ended operation has closed. It is not left out,
 // since its sender may have added words that the hubs lack. Those reopen its row, as they would have then.
 func (s *sorter) keepClosed(m *message) {
 	origins := originsOf(&m.Call)
 	isNew := func(origin report.OriginID) bool { return !s.hasPast(closedBit(origin)) }
-	if m.Producer == m.Home() || len(origins) <= m.More || slices.ContainsFunc(origins, isNew) {
+	if m.Producer == m.Home() && !m.Quoted || len(origins) <= m.More || slices.ContainsFunc(origins, isNew) {
 		return
 	}
 	if s.get(key(decisionsTable, closedBefore)) == nil {

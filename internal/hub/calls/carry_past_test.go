@@ -2,6 +2,7 @@ package calls
 
 import (
 	"testing"
+	"time"
 
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -45,4 +46,20 @@ func TestACopyOfAClosedCallStaysClosedInALaterOperationUntilItsSenderWrites(t *t
 		}
 	}
 	t.Fatalf("her unheard word leaves %+v", open)
+}
+
+func TestAClosedWordThatACutOffHubBringsAfterASwitchOpensNoRow(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	x := newDraftIndex(db)
+	plea := x.plead(1, 1, "ana", "#1 oak")
+	word := call.Call{Seq: 1, Origin: report.OriginID{Producer: "p2", Boot: 1, Counter: 1}, Received: noon.Add(time.Minute), Reporter: "ana", Text: "We are safe now", Says: call.FollowUp}
+	word.Key = call.KeyOf(word.Origin)
+	x.take(&call.Entry{Format: call.Format, Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{word}, Through: call.Mark{Seq: 1}}}}})
+	x.close(x.rowByID(hashOf(plea.ID)))
+	next, _ := x.switched(db, Choice{})
+	next.take(&call.Entry{Format: call.Format, Quotes: []*call.Quote{call.QuoteOf("p2", word)}})
+	if open := next.asRead(); len(open) > 0 {
+		t.Fatalf("it opens %+v", open)
+	}
 }
