@@ -34,6 +34,7 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 			h.conn.Store(conn)
 			slog.Info("linked for calls, while reports are held", "hub", conn.Peer())
 			linked, unlink := context.WithCancel(ctx)
+			watching.Go(func() { _ = exchangeMemos(linked, conn) }) // The dispatches end with the link too.
 			idle := make(chan bool, 1)
 			go func() {
 				isIdle := calls.AwaitIdle(linked)

@@ -55,8 +55,13 @@ func (h *health) serveDispatches(ctx context.Context, conn *link.Conn, calls dis
 func (u *uplink) speakBase(ctx context.Context, conn *link.Conn, tasks *sync.WaitGroup) error {
 	slog.Warn("the hub runs another release, so calls go to it, but no report is ranked until both run the same")
 	tasks.Go(func() { u.health.serveDispatches(ctx, conn, u.streamCalls, nil) })
+	return exchangeMemos(ctx, conn)
+}
+
+// exchangeMemos serves a link that carries no rounds, until it ends. After the first operation, a hub takes no calls before that exchange.
+func exchangeMemos(ctx context.Context, conn *link.Conn) error {
 	for {
-		if _, err := conn.Receive(ctx); err != nil { // That carries on the exchange of memos.
+		if _, err := conn.Receive(ctx); err != nil {
 			return err
 		}
 	}
