@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/cloudlet/status"
 	"crest/internal/model/report"
@@ -77,7 +78,10 @@ func TestAnActorsCallThatAnOlderDiskHoldsEndsWithTheDrill(t *testing.T) {
 	plead("1", "actor", "Elm Street")
 	plead("2", "actor", "Ash Street")
 	awaitCall("Ash Street")
+	const clocksMayDiffer = time.Second // A cut is no more exact.
+	time.Sleep(clocksMayDiffer)
 	m.startOperation("storm")
+	time.Sleep(clocksMayDiffer)
 	plead("3", "ana", "Oak Avenue")
 	awaitCall("Oak Avenue")
 	if calls := m.read("/v1/calls"); strings.Contains(calls, "actor") {
