@@ -16,7 +16,9 @@ Standing troubles that are ended; all-clears that are heard. A model wrote and l
 | A list of bad uses: a harm that comes, or an aid that leaves ("Overrule an all-clear whose harm comes or whose aid leaves") | 2; 57 | 403 | not run | not run | 1; 204 |
 | A list of good uses (chosen) | 1; 60 | 12 | 2; 43, then 0; 43 | **3; 31** | 0; 206 |
 
-The rules were tuned on the first set and the grid, and mended by the blind set's two misses. **Only the last set is a fair test**: a quarter of its misleading messages ended a trouble, and now one in twenty does. One more rule was tried for its misses, and changed nothing.
+The rules were tuned on the first set and the grid, and mended by the blind set's two misses. **Only the last set is a fair test**: a quarter of its misleading messages ended a trouble, and now one in twenty does.
+
+A second grid, of 2,585, had subjects that no list has, and objects: "the valve gave out", "we had power earlier". The network ended 317 of those, and the list of good uses still 266. Now the going of an unlisted thing ends only a report that speaks of it, a few verbs of failing end nothing, and the lexicon's own words for troubles are harms. That leaves 62, some of them true all-clears, and none of the last set. On a set that was written just before, it gained little: of 40, 2 are ended where 3 were, and of 24, 19 are heard where 20 were.
 
 Training was not tried again. It had gained on "out" and "back", but each training misreads other sentences, and nothing in it makes doubt fall on the safe side.
 
@@ -33,11 +35,12 @@ A harm that is back, or an aid that has left, is a report of trouble. Water that
 - **An aside for every doubt** lost "it's back on", which a settled reading needs, and "the ambulance left with her".
 - **No exception for passives** lost "the sinkhole has been filled" and "it has been taken care of". There are too many verbs of mending to list, and what is done to a thing mostly helps. So the network alone judges those, and denials.
 - **The same lists for French, Creole and Vietnamese** lost 20 taught all-clears, since a gloss has other words. Only a harm that is back overrules there.
+- **A word in two lists.** "Ended" was both a word and a group's name, and the lists are merged through a map. So each process gave it one of two parts, and a hub and a cloudlet could have disagreed. We saw it by reading, since the tests passed with either. A group now has a mark, and a double entry stops the program at its start.
 
 ## Cost
 
-Of 10,830 taught all-clears, 29 are no longer heard, such as "fever broke" and "the seawall did its job". A message that spares something takes up to five more bytes. All of it is integers and tables, so every processor reads alike. The time to read a report did not change measurably, since few are all-clears.
+Of 10,830 taught all-clears, 31 are no longer heard, such as "fever broke" and "the seawall did its job". A message that spares something takes up to five more bytes. All of it is integers and tables, so every processor reads alike. The time to read a report did not change measurably, since few are all-clears.
 
 ## What is left
 
-A subject that no list has is judged by the network alone: "the repair gave out" ends a gas leak. That is `unlisted-subject-ends-a-trouble`. People are left to it too, behind the higher bar for a life.
+The coming of a thing that no list has is judged by the network alone: "the backflow resumed" reads like "the buses resumed". That is `unlisted-subject-ends-a-trouble`. People are left to it too, behind the higher bar for a life.

@@ -72,8 +72,8 @@ func TestPleasThatOnlyDescribeTheirDanger(t *testing.T) {
 }
 
 func TestNewsOfMoreTroubleEndsFewStandingOnes(t *testing.T) {
-	const mostEnded, leastHeard = 4, 134
-	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "sure/first.txt", "sure/blind.txt", "sure/last.txt"))
+	const mostEnded, leastHeard = 3, 153
+	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "sure/first.txt", "sure/blind.txt", "sure/last.txt", "sure/unlisted.txt"))
 	var wrong error
 	if talks.Ended.Had > 0 {
 		wrong = fmt.Errorf("they end %v standing troubles", talks.Ended)

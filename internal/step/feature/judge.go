@@ -59,7 +59,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Danger && (v.Casualty && !r.MissesCries || r.buriesAPlea(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
-	var spared KindSet
+	var spared reservation
 	if v.Dispute {
 		spared = r.checkAllClear(&v, inText)
 	}

@@ -17,7 +17,7 @@ type News struct {
 	// Spared are those that it does not surely end, whatever the model makes of it.
 	Spared KindSet
 	People People
-	// Which are the flat and the person that it names.
+	// Which are the flat and the person that it names, and any thing whose going is good news only if that was the trouble.
 	Which Terms
 	// Words are what it speaks of, the most stressed first.
 	Words []Stressed
@@ -42,9 +42,10 @@ type arbiter struct {
 func (n *News) Equal(other *News) bool { return reflect.DeepEqual(n, other) }
 
 // readEnding returns what a text that the model has just read says is over. That is nil if it is only narrowly a dispute, and ends no kind.
-func (r *reading) readEnding(f *Features, v *trained.Verdict, spared KindSet, inText int) *Ending {
+func (r *reading) readEnding(f *Features, v *trained.Verdict, spared reservation, inText int) *Ending {
 	over := &Ending{News: r.readNews(f, v, inText), Kinds: ^KindSet(0)}
-	if over.News.Spared = spared; spared != 0 {
+	if spared != (reservation{}) {
+		over.News.Spared, over.News.Which = spared.kinds, over.News.Which.and(spared.unless)
 		over.News.Closes, over.News.Recants = false, false
 	}
 	if over.News.Closes {

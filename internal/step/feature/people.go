@@ -69,6 +69,9 @@ func byWord[T comparable](lists map[T]string) map[string]T {
 	table := map[string]T{}
 	for value, words := range lists {
 		for word := range strings.FieldsSeq(words) {
+			if _, isListed := table[word]; isListed { // A map's order would choose, and two nodes would read a text differently.
+				panic("two lists have the word " + word)
+			}
 			table[word] = value
 		}
 	}

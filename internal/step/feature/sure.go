@@ -19,11 +19,12 @@ const (
 	harm      nature = 1 << iota // that it has left
 	aid                          // that it has come
 	structure                    // that it is sound
+	unlisted                     // that it has left, but only if it was the trouble
 )
 
 // A word's nature goes by its spelling, or else by its ~topic or symbol in the model's word groups.
 var natures = byWord(map[nature]string{
-	harm:                   "trouble smell ~cloud ~sewer ~slope ~chemical ~river ~hole ~gas ~wire ~tree pain pains dolor sparks chispas hissing slide",
+	harm:                   "trouble smell ~cloud ~sewer ~slope ~chemical ~river ~hole ~gas ~wire ~tree pain pains dolor sparks chispas hissing slide glow seep seepage breach runoff overflow gang mob",
 	aid:                    "~power ~signal ~food ~fuel ~life ~medicine ~tap ~generator corriente phones",
 	structure:              "~bridge ~levee ~wall ~perch",
 	harm | aid:             "~water",
@@ -43,23 +44,23 @@ const (
 	toneVerb                    // a verb that says no more
 )
 
-// tones goes by spelling, and else by symbol.
+// tones goes by spelling, and else by =symbol.
 var tones = byWord(map[tone]string{
-	toneCome: `back returned returns returning resumed reopened restored recovered restarted reconnected finally here come up on open came started
-		volvio volvieron regreso regresaron vuelto restablecido restablecio restablecieron`,
-	toneLeft:           "gone stopped ended done quit died dead nothing paro acabo termino fue paso",
-	toneLeft | toneWay: "out off down over left finished passed away",
-	toneTamed:          "ended working flushing draining dry drying dropped dropping falling fell lower lifting eased faded dissipated settled arrested caught fled custody history bajo seco retiro controlo apago sofocado cerrado",
-	toneMended:         "fine false cancel normally properly buena fixed repaired patched sorted resolved reparado arreglado",
-	toneHedge:          "will would likely almost mostly nearly partly supposed soon tomorrow yesterday briefly elsewhere else casi manana",
-	toneVerb:           "is was has been did got went goes going comes coming took made broke gave let ran cut keeps kept se still already now again not",
+	toneCome: `=back =came =open returned returns returning resumed reopened restored recovered restarted reconnected finally here come up on started
+		restablecido restablecio restablecieron`,
+	toneLeft:           "gone stopped ended done quit died dead =nothing paro acabo termino fue paso",
+	toneLeft | toneWay: "=out off down over left finished passed away",
+	toneTamed:          "=ended working flushing draining dry drying dropped dropping falling fell lower lifting eased faded dissipated settled arrested caught fled custody history bajo seco retiro controlo apago sofocado cerrado",
+	toneMended:         "=fine =false =cancel normally properly buena fixed repaired patched sorted resolved reparado arreglado",
+	toneHedge:          "=will =would =likely almost mostly nearly partly supposed soon tomorrow yesterday briefly elsewhere else casi manana",
+	toneVerb:           "=is =was =has =been =did =got went goes going comes coming took made broke gave let ran cut keeps kept se =still =already =now =again =not",
 })
 
 func toneOf(w *word) tone {
 	if t, listed := tones[w.text]; listed {
 		return t
 	}
-	return tones[w.symbol]
+	return tones["="+w.symbol]
 }
 
 // statement is a clause whose subject has a nature.
@@ -69,26 +70,38 @@ type statement struct {
 	subject, from, to int
 }
 
-// checkAllClear holds a text that the model takes for an all-clear against the grammar. It returns the kinds that the text must not end.
+// reservation is what the grammar holds against an all-clear.
+type reservation struct {
+	// kinds are not ended. Nor is any report, unless it speaks of some things.
+	kinds  KindSet
+	unless Terms
+}
+
+// checkAllClear holds a text that the model takes for an all-clear against the grammar. It returns what the text must not end.
 // If its only news is that a harm has come or an aid has left, v becomes a trouble. If that news is only not surely good, it becomes an aside.
-func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared KindSet) {
+func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared reservation) {
 	if r.onlySoundsOver(inText) {
 		v.Trouble, v.Dispute = true, false
-		return 0
+		return spared
 	}
+	spared.kinds = r.sparedByLastClause(inText)
 	all := r.statements(inText)
 	for n, s := range all {
 		isSame := func(later statement) bool { return later.subject == s.subject }
 		isReplaced := slices.ContainsFunc(all[n+1:], isSame) || r.anyCue(s.to, inText, cueDeed|cueUntrue|cueNone|cueNot)
 		comesBack := r.comesBack(s)
 		// A gloss has too few of the listed words. Beside a denial or "all is well", a clause tells what was really so.
-		if isReplaced || !comesBack && (r.glossed.language != nil || r.anyCue(s.to, inText, cueFine) || r.anyCue(0, s.subject, cueNone|cueNot|cueUntrue)) {
+		if isReplaced || !comesBack && (r.glossed.language != nil && r.lastTone(s) != toneCome || r.anyCue(s.to, inText, cueFine) || r.anyCue(0, s.subject, cueNone|cueNot|cueUntrue)) {
 			continue
 		}
 		unsure := r.unsureOf(s)
-		spared |= r.kindsOfNature(unsure, s)
-		isAllNews := s.to == inText && r.clauseStart(s.subject) == 0 && all[0].subject == s.subject
+		spared.kinds |= r.kindsOfNature(unsure, s)
+		isAllNews := s.to == inText && r.isFirstClause(s.subject) && all[0].subject == s.subject
 		switch {
+		case s.nature == unlisted:
+			if unsure != 0 && isAllNews {
+				spared.unless = spared.unless.with(r.termOf(s.subject, r.named))
+			}
 		case unsure&harm != 0 && comesBack && r.isHighWater(s):
 			v.Trouble, v.Dispute, v.Kinds, v.Guessed = true, false, trained.SetOf("flood"), false
 		case unsure == harm && s.nature == harm && comesBack:
@@ -98,6 +111,12 @@ func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared KindSet)
 		}
 	}
 	return spared
+}
+
+// isFirstClause reports whether at most a word such as "update" comes before the clause of token i.
+func (r *reading) isFirstClause(i int) bool {
+	from := r.clauseStart(i)
+	return from == 0 || from == 1 && r.onlyOpens(0)
 }
 
 func (r *reading) kindsOfNature(n nature, s statement) (kinds KindSet) {
@@ -143,6 +162,10 @@ func (r *reading) unsureOf(s statement) (unsure nature) {
 	if last&toneCome == 0 && !r.anyCue(s.from, s.to, cueOpen) || last&toneLeft != 0 {
 		unsure |= aid
 	}
+	isWorkDone := among(works)(r.tokens[s.subject]) && r.anyWord(s.from, s.to, []string{"done", "finished"})
+	if r.hasLeft(s) && !isWorkDone {
+		unsure |= unlisted
+	}
 	isInUse := r.anyWord(s.from, s.to, []string{"open", "reopened"}) && r.tokens[s.subject].own.topic != "levee"
 	if !isInUse && !r.anyWord(s.from, s.to, standing) || last&toneLeft != 0 {
 		unsure |= structure
@@ -151,6 +174,7 @@ func (r *reading) unsureOf(s statement) (unsure nature) {
 }
 
 var (
+	works      = strings.Fields("repair repairs work job fix cleanup")
 	belittling = strings.Fields("just only solo")
 	standing   = strings.Fields("back restored working operating there still sigue")
 )
@@ -265,6 +289,7 @@ func (r *reading) statementIn(from, to int) (s statement, found bool) {
 	if from == to {
 		return s, false
 	}
+	from = r.pastAttributes(from, to)
 	s = statement{subject: -1, from: from, to: to}
 	if r.tokens[from].own.symbol == "back" && from+1 < to { // "Volvió el fuego."
 		if s.subject = r.headOf(from+1, to); s.subject >= 0 {
@@ -276,7 +301,8 @@ func (r *reading) statementIn(from, to int) (s statement, found bool) {
 		return s, true
 	}
 	if s.subject = r.headOf(from, to); s.subject < 0 {
-		return s, false
+		isAThing := r.hasArticle(from) && r.person(from) == 0 && !r.isName(from)
+		return statement{unlisted, from, from + 1, to}, isAThing && from+1 < to && r.isVerb(from+1)
 	}
 	s.nature, s.from = r.natureOf(s.subject), s.subject+1
 	if s.from < to && slices.Contains(prepositions, r.tokens[s.from].own.text) { // "the smoke from the kitchen"
@@ -289,6 +315,69 @@ func (r *reading) statementIn(from, to int) (s statement, found bool) {
 	isBare := s.from >= to || s.from == to-1 && r.tokens[s.from].own.cue == cueNow // "just mud now"
 	hasVerb := !isBare && (r.isVerb(s.from) || r.tokens[s.subject].own.text == "its")
 	return s, hasVerb && s.nature != 0
+}
+
+// pastAttributes returns the last word of "the high water" or "the fire hose", of which token from is the second, or else from.
+func (r *reading) pastAttributes(from, to int) int {
+	const mostWords = 3
+	for head := from; head < min(from+mostWords, to-1) && r.hasArticle(from); head++ {
+		if r.tokens[head].own.cue&^(cueBad|cueHeight|cueWorse) != 0 || r.isVerb(head) && head > from {
+			break
+		}
+		if r.isVerb(head + 1) {
+			return head
+		}
+	}
+	return from
+}
+
+// hasArticle reports whether token i follows one, or a word such as "our", at most past two others.
+func (r *reading) hasArticle(i int) bool {
+	return r.anyWord(max(r.clauseStart(i), i-3), i, []string{"the", "our", "my", "his", "her", "their"})
+}
+
+// failures are bad news of whatever thing, and conditions make a wish of any news.
+var (
+	failures   = []string{"gave out", "gave way", "let go", "came loose", "broke free", "stopped working", "only held", "washed away", "came off"}
+	conditions = strings.Fields("when once until if hope")
+	losing     = strings.Fields("lost cut took")
+)
+
+// sparedByLastClause returns the kinds that a text cannot end by its last word, whatever the subject: "we had power earlier", "we got smoke again".
+func (r *reading) sparedByLastClause(inText int) (spared KindSet) {
+	if inText == 0 || inText > longestClause {
+		return 0
+	}
+	from := r.clauseStart(inText - 1)
+	for i := from; i < inText; i++ {
+		if r.tokens[i].own.cue&(cueBut|cueAnd) != 0 {
+			from = i
+		}
+	}
+	if r.anyCue(0, inText, cueNot|cueNone|cueUntrue) || r.anyCue(0, from, cueDeed|cueFine) {
+		return 0
+	}
+	all := r.sorts.comings | r.sorts.lacks | r.sorts.breaks
+	for i := from; i < inText; i++ {
+		word, object := r.tokens[i].own.text, r.headOf(i+1, inText)
+		switch isLast := r.endsClause(i+2, inText); {
+		case slices.Contains(failures, word+" "+r.after(i).own.text) && r.natureOf(max(i-1, 0))&harm == 0 && (isLast || word == "only"):
+			return all
+		case slices.Contains(conditions, word) && r.anyCue(i, inText, cueVerb) && r.anyCue(i, inText, cueBack|cueDeed):
+			return all
+		case object < 0 || r.anyCue(from, inText, cueDeed|cueFine):
+		case word == "had" && r.natureOf(object)&aid != 0 && !r.anyCue(object, inText, cueBack|cueNow), slices.Contains(losing, word) && r.natureOf(object)&aid != 0 && r.tokens[object].own.symbol != "it":
+			spared |= r.sorts.lacks
+		case r.tokens[i].own.cue == cueHave && r.natureOf(object) == harm && r.endsClause(object+1, inText):
+			spared |= r.sorts.comings
+		}
+	}
+	return spared
+}
+
+// endsClause reports whether at most a word such as "again" is left from token i on.
+func (r *reading) endsClause(i, inText int) bool {
+	return i >= inText || i == inText-1 && r.tokens[i].own.cue == cueNow
 }
 
 var prepositions = strings.Fields("from of in at near after de del en")
@@ -320,6 +409,9 @@ func (r *reading) natureOf(i int) nature {
 		if n := natures[key]; n != 0 {
 			return n
 		}
+	}
+	if r.tokens[i].as.sense.words&r.sorts.comings != 0 {
+		return harm
 	}
 	return 0
 }

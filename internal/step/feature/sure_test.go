@@ -46,6 +46,8 @@ func TestGoodNewsOfOneSortEndsNoTroubleOfTheOther(t *testing.T) {
 		{"Our street is flooding", "the water|the flood|the creek|it", comings},
 		{"Gas leak in our building", "the leak|the smell|the gas|it", comings},
 		{"Landslide on the hill road", "the mud|the slide|it", comings},
+		{"Wildfire on the ridge", "the brushfire|the inferno|the small fire", comings},
+		{"Gas is leaking from the meter", "the patch|the clamp|the valve", "gave out|is gone|came off|stopped working|let go"},
 		{"The power is out", "the power|electricity|it", goings},
 		{"We have no water", "the water|water|it", goings},
 		{"No cell signal here", "the signal|service|it", goings},
