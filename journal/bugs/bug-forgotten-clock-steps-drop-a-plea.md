@@ -6,12 +6,17 @@
 
 **Cause.** A switch leaves in doubt as much time as a cloudlet's clock may be behind. That counted only the last correction, and only since the cloudlet was first missing, which each operation's rankings begin anew.
 
-**Fix.** The ledger remembers every correction, which its log already held, and sums those that a cloudlet may have missed. A cloudlet that has not followed into the ending operation also keeps the doubt with which that began.
+The tester later showed a third way: a restore from before the step.
 
-**Not chosen.** The cloudlet sees the step itself when it returns, and could doubt its own reports. But copies of them come by other ways, and only the hubs' figure covers those.
+**Fix, at the hubs.** The ledger remembers every correction, which its log already held, and sums those that a cloudlet may have missed. In a run of drills, a cloudlet that has not followed into the ending one also keeps the doubt with which that began.
 
-**Test.** `operations.TestAnAwayCloudletIsInDoubtByAllTheStepsThatItHasMissed`, which failed on its first seed before.
+**Fix, at the cloudlet.** When it hears that the hubs' clock is ahead of its own, it notes by how much, and doubts that much of a drill's end. This needs nothing that a restore can lose.
+Both are needed. Only the hubs' figure covers copies that come by other ways, and a cloudlet that has rebooted meanwhile.
+
+**Wrong guess.** At first every cloudlet that had not followed kept the earlier doubt. A second tester showed that one spare cloudlet then kept a step of the clock alive for ever, so that every later drill's export came into the storm as real.
+
+**Tests.** `operations.TestAnAwayCloudletIsInDoubtByAllTheStepsThatItHasMissed`, `clock.TestATimelineKnowsHowFarBehindItWas` and `store.TestAReportAfterADrillsEndIsRealThoughItsClockWasBehind`. The first and the last failed without their fixes.
 
 **Cost.** More of an away cloudlet's last reports in a drill pass for real.
 
-**Left, by reading.** A restore from before a step forgets it.
+**Left, by reading.** A step, a restore from before it, and a reboot of the away cloudlet after the switch still lose the doubt.

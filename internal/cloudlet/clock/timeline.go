@@ -49,6 +49,7 @@ type Timeline struct {
 	Spans []Span `json:"spans,omitempty"`
 	Gaps  []Gap  `json:"gaps,omitempty"`
 	Caps  []Cap  `json:"caps,omitempty"`
+	Leaps []Leap `json:"leaps,omitempty"`
 }
 
 // Cap lowers to At any later stamp of the reports up to Through.
@@ -145,6 +146,7 @@ func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {
 	if t.Anchor != nil && !t.Anchor.yieldsTo(sample) {
 		return
 	}
+	t.noteLeap(sample)
 	t.Anchor = &sample
 	opened := sample.At(t.Opened)
 	if t.Stamped < t.Inherited {

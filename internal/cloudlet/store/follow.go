@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/cloudlet/clock"
 	"crest/internal/model/operation"
 )
 
@@ -107,7 +108,8 @@ func (s *Store) shareAfter(ctx context.Context, ended scope, id operation.ID, h 
 		return next, err
 	}
 	began, err := s.cutInDoubt(ctx, id.Time())
-	sure, failure := s.cutInDoubt(ctx, id.Time().Add(-h.Drift))
+	behind := max(h.Drift, s.current.Load().Timeline.BehindAt(clock.StampOf(id.Time()))) // Restored hubs may have forgotten a step.
+	sure, failure := s.cutInDoubt(ctx, id.Time().Add(-behind))
 	if err = errors.Join(err, failure); err != nil {
 		return next, err
 	}
