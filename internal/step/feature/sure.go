@@ -24,10 +24,10 @@ const (
 
 // A word's nature goes by its spelling, or else by its ~topic or symbol in the model's word groups.
 var natures = byWord(map[nature]string{
-	harm:                   "trouble smell ~cloud ~sewer ~slope ~chemical ~river ~hole ~gas ~wire ~tree pain pains dolor sparks chispas hissing slide glow seep seepage breach runoff overflow gang mob",
+	harm:                   "trouble smell ~cloud ~sewer ~slope ~chemical ~river ~hole ~wire ~tree pain pains dolor sparks chispas hissing slide glow seep seepage breach runoff overflow gang mob",
 	aid:                    "~power ~signal ~food ~fuel ~life ~medicine ~tap ~generator corriente phones",
 	structure:              "~bridge ~levee ~wall ~perch",
-	harm | aid:             "~water",
+	harm | aid:             "~water ~gas",
 	harm | aid | structure: "it",
 })
 
@@ -46,14 +46,14 @@ const (
 
 // tones goes by spelling, and else by =symbol.
 var tones = byWord(map[tone]string{
-	toneCome: `=back =came =open returned returns returning resumed reopened restored recovered restarted reconnected finally here come up on started
+	toneCome: `=back =came =open returned returns returning resumed reopened restored recovered restarted reconnected finally here come vino live steady reached made up on started
 		restablecido restablecio restablecieron`,
 	toneLeft:           "gone stopped ended done quit died dead =nothing paro acabo termino fue paso",
 	toneLeft | toneWay: "=out off down over left finished passed away",
-	toneTamed:          "=ended working flushing draining dry drying dropped dropping falling fell lower lifting eased faded dissipated settled arrested caught fled custody history bajo seco retiro controlo apago sofocado cerrado",
-	toneMended:         "=fine =false =cancel normally properly buena fixed repaired patched sorted resolved reparado arreglado",
-	toneHedge:          "=will =would =likely almost mostly nearly partly supposed soon tomorrow yesterday briefly elsewhere else casi manana",
-	toneVerb:           "=is =was =has =been =did =got went goes going comes coming took made broke gave let ran cut keeps kept se =still =already =now =again =not",
+	toneTamed:          "=ended clearing retreated calmo dreno working flushing draining dry drying dropped dropping falling fell lower lifting eased faded dissipated settled arrested caught fled custody history bajo seco retiro controlo apago sofocado cerrado",
+	toneMended:         "=fine =false =cancel normally properly usable service servicio reabierto buena fixed repaired patched sorted resolved reparado arreglado",
+	toneHedge:          "=will =would =likely almost mostly nearly partly supposed soon tomorrow briefly elsewhere else casi",
+	toneVerb:           "=is =was =has =been =did =got went goes going comes coming took broke gave let ran cut keeps kept se =still =already =now =again =not",
 })
 
 func toneOf(w *word) tone {
@@ -102,9 +102,9 @@ func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared reservat
 			if unsure != 0 && isAllNews {
 				spared.unless = spared.unless.with(r.termOf(s.subject, r.named))
 			}
-		case unsure&harm != 0 && comesBack && r.isHighWater(s):
+		case unsure&harm != 0 && comesBack && isAllNews && r.isHighWater(s):
 			v.Trouble, v.Dispute, v.Kinds, v.Guessed = true, false, trained.SetOf("flood"), false
-		case unsure == harm && s.nature == harm && comesBack:
+		case unsure == harm && comesBack && r.isATrouble(s.subject):
 			v.Trouble, v.Dispute = v.Kinds != 0, false
 		case unsure == s.nature && isAllNews && bits.OnesCount8(uint8(s.nature)) == 1:
 			v.Trouble, v.Dispute = s.nature != harm && v.Kinds != 0 && r.hasLeft(s), false
@@ -166,7 +166,7 @@ func (r *reading) unsureOf(s statement) (unsure nature) {
 	if r.hasLeft(s) && !isWorkDone {
 		unsure |= unlisted
 	}
-	isInUse := r.anyWord(s.from, s.to, []string{"open", "reopened"}) && r.tokens[s.subject].own.topic != "levee"
+	isInUse := r.anyWord(s.from, s.to, []string{"open", "opened", "reopened", "abierto", "abrio"}) && r.tokens[s.subject].own.topic != "levee"
 	if !isInUse && !r.anyWord(s.from, s.to, standing) || last&toneLeft != 0 {
 		unsure |= structure
 	}
@@ -176,14 +176,16 @@ func (r *reading) unsureOf(s statement) (unsure nature) {
 var (
 	works      = strings.Fields("repair repairs work job fix cleanup")
 	belittling = strings.Fields("just only solo")
-	standing   = strings.Fields("back restored working operating there still sigue")
+	standing   = strings.Fields("back survived restored working operating there still sigue")
 )
 
 // isPassive reports whether something was done to the subject. People mostly do what helps.
 func (r *reading) isPassive(s statement) bool {
 	for i := s.from; i+1 < s.to; i++ {
 		w, next := r.tokens[i].own, r.tokens[i+1].own
-		if isDone := strings.HasSuffix(next.text, "ed") && toneOf(next)&^toneTamed == 0 && next.text != "used"; w.symbol == "been" && next.text != "back" || w.cue&(cueVerb|cuePast) != 0 && isDone {
+		isDone := strings.HasSuffix(next.text, "ed") && toneOf(next)&^toneTamed == 0 && next.text != "used" || next.text == "cut" || next.text == "put" ||
+			next.text == "taken" && r.after(i+1).own.text == "care"
+		if w.symbol == "been" && next.text != "back" || (w.cue&(cueVerb|cuePast) != 0 || w.text == "got") && isDone {
 			return true
 		}
 	}
@@ -218,6 +220,14 @@ func (r *reading) toneAt(i int) tone {
 	t := toneOf(w)
 	leadsOn := slices.Contains(determiners, next) || slices.Contains([]string{"to", "into", "onto", "through", "toward", "towards", "back"}, next)
 	switch {
+	case t == toneMended && !r.isName(i):
+		return t
+	case w.text == "over" && next == "here" && r.before(i).own.cue != cueVerb, w.text == "fue" && before != "se", w.text == "out" && before == "checked":
+		return 0
+	case slices.Contains([]string{"pulled back", "took off", "gave up", "aired out"}, before+" "+w.text):
+		return toneTamed
+	case w.text == "up" && slices.ContainsFunc(r.tokens[r.clauseStart(i):i], func(t token) bool { return t.own.topic == "wire" }):
+		return toneMended
 	case w.text == "its" && next != "way" || w.text == "where" || w.text == "under" || w.text == "su": // "back in its banks"
 		return toneTamed
 	case r.isName(i), slices.Contains(determiners, before) && w.text != "back":
@@ -251,12 +261,22 @@ func (r *reading) comesBack(s statement) bool {
 	return r.lastTone(s) == toneCome && slices.ContainsFunc(r.tokens[s.from:s.to], isReturn)
 }
 
+// isATrouble reports whether token i is one by itself, as a fire is. A river, a sewer or a wire is only at times, so its return is no report.
+func (r *reading) isATrouble(i int) bool {
+	t := &r.tokens[i]
+	return r.natureOf(i) == harm && (t.spelling().symbol == "trouble" || t.spelling().symbol == "smell" || t.as.sense.words != 0)
+}
+
 // isHighWater reports whether water is back where no tap is.
 func (r *reading) isHighWater(s statement) bool {
-	if r.tokens[s.subject].spelling().topic != "water" || r.anyCue(s.from, s.to, cueFine|cueOpen) {
+	isOfTaps := func(t token) bool {
+		return t.own.symbol == "supply" && t.own.topic != "water" || t.own.symbol == "thanks"
+	}
+	if r.tokens[s.subject].spelling().topic != "water" || r.anyCue(s.from, s.to, cueFine|cueOpen) || slices.ContainsFunc(r.tokens[:s.to], isOfTaps) {
 		return false
 	}
-	return r.anyCue(s.from, s.to, cueHeight|cueWorse) || r.anyWord(s.from, s.to, []string{"up", "inside", "adentro", "arriba"}) ||
+	rises := r.anyWord(s.from, s.to, []string{"up"}) && r.anyWord(s.from, s.to, []string{"came", "come", "coming"})
+	return rises || r.anyCue(s.from, s.to, cueHeight) || r.anyWord(s.from, s.to, []string{"higher", "inside", "adentro", "arriba"}) ||
 		r.anyWord(s.from, s.to, []string{"in"}) && r.anyWord(s.from, s.to, []string{"house"}) && !r.anyWord(s.from, s.to, []string{"on"})
 }
 
@@ -271,6 +291,12 @@ func (r *reading) statements(inText int) (all []statement) {
 			to++
 		}
 		s, found := r.statementIn(from, to)
+		if story := slices.IndexFunc(r.tokens[min(s.from, to):to], among([]string{"after", "since"})); found && story > 0 {
+			s.to = s.from + story // "Power is back after three days off."
+		}
+		if goesOn := r.tokens[from].own.cue&(cueAnd|cueBut) != 0 || r.tokens[from].own.text == "then" || r.anyCue(from, to, cueNow); s.subject < 0 && !goesOn {
+			found = false // "Power is back, out for three days."
+		}
 		if isAnaphor := s.subject < 0 || found && r.tokens[s.subject].own.symbol == "it"; found && isAnaphor && follows {
 			s.subject, s.nature = all[len(all)-1].subject, all[len(all)-1].nature
 		}

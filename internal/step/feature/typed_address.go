@@ -79,11 +79,21 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 		return !r.boxIsOfTheStation()
 	}
 	if scene, listed := r.listedScene(Where{&site, r.fleet}); listed {
-		return isAway(scene) && !r.isHere(scene)
+		return isAway(scene) && r.saysOnlyThatItIsAt(scene.from)
 	}
-	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.placedAt(c.from) }
+	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.saysOnlyThatItIsAt(c.from) }
 	// Those who are trapped themselves, and reach the station's network, only say what it is called.
 	return len(r.hits) == 0 && !r.pleadsForSelf(f) && slices.ContainsFunc(r.candidates, isUnlisted)
+}
+
+// saysOnlyThatItIsAt reports whether a story is one clause, which puts its trouble at the place that begins at token i.
+// Evacuees also name where they are from, where their people are, and where somebody must be taken.
+func (r *reading) saysOnlyThatItIsAt(i int) bool {
+	leadsElsewhere := func(t token) bool {
+		return t.own.cue == cueAnd || t.own.symbol == "to" || t.own.symbol == "of" || t.own.text == "from" || t.own.text == "desde"
+	}
+	saysHere := slices.ContainsFunc(r.tokens, among(hereWords))
+	return r.clauseStart(i) == 0 && (r.placedAt(i) || r.followsIn(i)) && !saysHere && !slices.ContainsFunc(r.tokens[:i], leadsElsewhere)
 }
 
 // boxIsOfTheStation reports whether each word of the place box is one for a station or a part of it. Any other may be a name, however

@@ -74,3 +74,23 @@ func TestANoThatAnswersAQuestionNegatesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
+	e := twoTownReader()
+	station := garzaSite.Move(40_000, 0)
+	for text, moves := range map[string]bool{
+		"My mother is trapped in Garza":                                             true,
+		"My son is not breathing right here in the gym. We lost our house in Garza": false,
+		"A man has collapsed, his family is in Garza":                               false,
+		"Mi hijo no respira, venimos de Garza":                                      false,
+		"My son is bleeding and needs to get to the hospital in Garza":              false,
+	} {
+		if read := e.Extract(&report.Report{Text: text, Here: true}, &station); (read.Place != station) != moves {
+			t.Errorf("%q is at %v", text, read.Place)
+		}
+	}
+	stale := pinned(&report.Report{Text: "A child is unconscious", Place: "by the vending machines", Here: true}, station.Move(9000, 0), 20)
+	if read := e.Extract(stale, &station); read.Place != station {
+		t.Errorf("with a stale pin, it is at %v", read.Place)
+	}
+}
