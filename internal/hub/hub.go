@@ -223,7 +223,7 @@ func (h *hub) serve(ctx context.Context, work func(context.Context) error) error
 		Config: h.cfg, Ledger: h.ledger, Calls: h.calls, Gallery: h.gallery, Clock: h.clock, Network: h.members.Network, Node: h.members.Node,
 		Sources: []func() []health.Trouble{h.recovery.Troubles, space.Troubles, h.rollout.Troubles, h.router.Troubles}, Shared: h.recovery.LostDecisions,
 	}
-	h.operations.Silent = operations.RollCall(&h.router)
+	h.operations.Silent, h.operations.Held = operations.RollCall(&h.router), operations.AskHeld(&h.router)
 	options := h.apiOptions(ctx)
 	h.webhooks = api.NewPusher(options)
 	listener, err := serve.Listen(ctx, h.cfg.HTTP)

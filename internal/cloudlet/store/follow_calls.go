@@ -19,7 +19,7 @@ import (
 //   - those of the calls and possible pleas that the hubs carry over;
 //   - the real pleas that the hubs lack, and all else of their senders' that they lack. In a drill, findRealSenders says whose are real;
 //   - a closed call whose sender has written since, unheard, and in a drill the call of someone who has since said that it is real;
-//   - a recent address that stands alone, whose call may still wait at another cloudlet;
+//   - a recent address that stands alone, whose call may wait at a cloudlet that is away;
 //   - the pleas that an earlier release has passed over;
 //   - a closed call whose answer may not have come yet.
 
@@ -88,6 +88,9 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 		for _, seq := range k.unsent[sender] {
 			k.kept[seq] = true
 		}
+	}
+	if k.NoneAway { // They are among the next share's Words, which a purge deletes.
+		clear(k.places)
 	}
 	for _, seqs := range k.places {
 		for _, seq := range seqs {

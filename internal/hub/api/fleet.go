@@ -129,11 +129,14 @@ type decision struct {
 }
 
 func (s *server) acceptLoss(w http.ResponseWriter, r *http.Request) error {
-	var asked decision
+	var asked struct {
+		decision
+		Follows *int `json:"follows"`
+	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
-	loss, err := s.ledgerFor(r).AcceptLoss(ledger.Loss{Cloudlet: r.PathValue("id"), By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now()})
+	loss, err := s.ledgerFor(r).AcceptLoss(ledger.Loss{Cloudlet: r.PathValue("id"), By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now(), Follows: asked.Follows})
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
@@ -54,6 +56,8 @@ type Unfinished struct {
 	ids       call.Carried
 	decisions []call.Decision
 	texted    []uint64
+	// posts gives the place of each of the ids' Answers in its cloudlet's list.
+	posts map[string][]call.Mark
 	// faces has what the chosen rows show, by their IDs.
 	faces map[string]face
 }
@@ -104,7 +108,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
 	c.listLeftBehind(&u, choice)
-	u.ids.Answers = x.owedAnswers(choice.UnheardSince, u.decisions)
+	x.listOwedAnswers(&u, choice.UnheardSince)
 	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true
 	return u
 }
@@ -241,10 +245,11 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 	slices.Sort(u.Closed)
 }
 
-// owedAnswers returns those that some cloudlets may lack, but for the ones that go along with their decisions.
-func (x index) owedAnswers(unheardSince map[string]time.Time, goAlong []call.Decision) map[string][]call.Reply {
+// listOwedAnswers notes those that some cloudlets may lack, but for the ones that go along with their decisions.
+func (x index) listOwedAnswers(u *Unfinished, unheardSince map[string]time.Time) {
 	owed, isCarried := map[string][]call.Reply{}, map[uint64]bool{}
-	for _, d := range goAlong {
+	u.ids.Answers, u.posts = owed, map[string][]call.Mark{}
+	for _, d := range u.decisions {
 		isCarried[d.Key] = true
 	}
 	for cloudlet, since := range unheardSince {
@@ -253,10 +258,25 @@ func (x index) owedAnswers(unheardSince map[string]time.Time, goAlong []call.Dec
 			_, _, reply := r.Uint(), r.Uint(), call.ReadReply(r, report.OriginID{})
 			if reply.Key != 0 && !reply.At.Before(since) && !isCarried[reply.Key] && x.get(key(textedTable, reply.Key)) == nil {
 				owed[cloudlet] = append(owed[cloudlet], reply)
+				u.posts[cloudlet] = append(u.posts[cloudlet], call.Mark{Seq: lastNumber(stored.Key()), Hash: xxhash.Sum64(stored.Value())})
 			}
 		}
 	}
-	return owed
+}
+
+// OwedAnswers names the cloudlets whose answers go along without their rows.
+func (u Unfinished) OwedAnswers() []string { return slices.Sorted(maps.Keys(u.ids.Answers)) }
+
+// LeaveDelivered leaves behind those that a cloudlet holds, so that a purge deletes them.
+func (u Unfinished) LeaveDelivered(cloudlet string, held call.Held) {
+	last, posts := held.Last[call.Answers], u.posts[cloudlet]
+	had := slices.Index(posts, last) + 1
+	if len(posts) > 0 && last.Seq > posts[len(posts)-1].Seq {
+		had = len(posts)
+	}
+	if u.ids.Answers[cloudlet], u.posts[cloudlet] = u.ids.Answers[cloudlet][had:], posts[had:]; had == len(posts) {
+		delete(u.ids.Answers, cloudlet)
+	}
 }
 
 // Answered returns the origins of a cloudlet's reports that stay behind, and whose answers go along.

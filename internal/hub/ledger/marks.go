@@ -22,6 +22,8 @@ type Loss struct {
 	// before the loss was accepted. The ledger sets both.
 	Cut  uint64 `json:"cut"`
 	Step uint64 `json:"step"`
+	// Follows, unless nil, counts the cloudlet's accepted losses that its author knew of. It is only in a command.
+	Follows *int `json:"follows,omitempty"`
 }
 
 // Marks returns the mark with the highest cut of each cloudlet.
@@ -82,7 +84,11 @@ func (m *memory) decideLoss(loss Loss, isOfFormat6 bool) (effect, error) {
 	if !ok || mark.Accepted {
 		return effect{}, refuse("no ranking has counted a cloudlet %q; use an ID from a ranking's missing list", loss.Cloudlet)
 	}
-	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
+	others := slices.DeleteFunc(slices.Clone(m.losses), func(earlier Loss) bool { return earlier.Cloudlet != loss.Cloudlet })
+	if loss.Follows != nil && *loss.Follows != len(others) {
+		return effect{}, &Conflict{"a loss of that cloudlet was accepted meanwhile, and this is another; look at `crest status`, and accept this one if you mean it"}
+	}
+	loss.Cut, loss.Step, loss.At, loss.Follows = mark.Cut, uint64(len(m.published)), loss.At.UTC(), nil
 	marks := maps.Clone(m.marks)
 	marks[loss.Cloudlet] = Mark{Log: mark.Log, Starts: mark.Starts, Gaps: mark.Gaps, Former: mark.Former, Refused: mark.Refused, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
 	e := effect{fact: fact{Loss: &loss}, marks: marks}

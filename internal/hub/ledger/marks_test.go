@@ -94,3 +94,21 @@ func TestAnAcceptanceThatCameAgainUnderFormat6KeepsItsVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcceptanceThatWasHeldUpAcceptsNoSecondLoss(t *testing.T) {
+	hubLedger, loss := lt.Open(t, t.TempDir()), ledger.Loss{Cloudlet: "p0", By: "ops", Follows: new(0)}
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 10))
+	must(hubLedger.AcceptLoss(loss))
+	must(hubLedger.AcceptLoss(loss))
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 11))
+	lostAgain := hubLedger.Marks()["p0"]
+	lostAgain.Refused = fork.Branch{Log: 8}
+	must(0, hubLedger.SaveMarks(map[string]ledger.Mark{"p0": lostAgain}))
+	if _, err := hubLedger.AcceptLoss(loss); err == nil || hubLedger.Marks()["p0"].Accepted {
+		t.Fatalf("the first request accepts the second loss: %v", err)
+	}
+	loss.Follows = new(1)
+	if must(hubLedger.AcceptLoss(loss)); !hubLedger.Marks()["p0"].Accepted {
+		t.Fatal("a new request does not")
+	}
+}

@@ -27,10 +27,11 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		missing[m.ID] = m
 	}
 	callsFrom := slices.MinFunc(slices.AppendSeq([]time.Time{now}, maps.Values(s.unheardSince(now))), time.Time.Compare)
+	noneAway := len(latest.Producers) > 0 && !slices.ContainsFunc(latest.Missing, func(m ranking.Missing) bool { return ledger.MayComeBack(m.Reason) })
 	custody, _ := s.Ledger.Custody(now)
 	for _, member := range s.Ledger.Fleet() {
 		cursor := left.Cursors[member.ID]
-		h := operation.Handover{Sent: cursor.Marks[0].Seq, Done: cursor.Done, Earlier: calls.MayReadAgain(cursor)}
+		h := operation.Handover{Sent: cursor.Marks[0].Seq, Done: cursor.Done, Earlier: calls.MayReadAgain(cursor), NoneAway: noneAway}
 		h.Marks = slices.Compact(slices.DeleteFunc(slices.Clone(cursor.Marks[:]), func(m call.Mark) bool { return m.Seq == 0 }))
 		h.Closed, h.Answered, h.CallsFrom = left.Unsent[member.ID], left.Answered(member.ID), callsFrom.Add(-call.LeadIn).UTC()
 		if slices.ContainsFunc(latest.Producers, func(p ranking.Producer) bool { return p.ID == member.ID }) {

@@ -89,6 +89,7 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	if !r.Drill {
 		left.LeaveDrills()
 	}
+	s.leaveDeliveredAnswers(ctx, left)
 	changed, err := left.Changed()
 	if err != nil {
 		return left, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)

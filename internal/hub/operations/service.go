@@ -22,6 +22,7 @@ import (
 	"crest/internal/hub/membership"
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/votestore"
+	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/homeward"
 	"crest/internal/model/operation"
@@ -69,6 +70,8 @@ type Service struct {
 
 	// Silent is what RollCall returns.
 	Silent func(context.Context, []string) ([]string, error)
+	// Held is what AskHeld returns.
+	Held func(context.Context, []string) (map[string]call.Held, error)
 
 	reading reading
 }

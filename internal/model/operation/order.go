@@ -61,6 +61,8 @@ type Handover struct {
 	Uncounted report.Runs `json:"uncounted,omitempty"`
 	// CallsFrom is when the oldest call was made that may have been waiting at any cloudlet.
 	CallsFrom time.Time `json:"calls_from,omitzero"`
+	// NoneAway means that the last ranking lacked no cloudlet which may come back.
+	NoneAway bool `json:"none_away,omitempty"`
 	// CountedUntil is the end of the last ranking's epoch, if that counted this cloudlet.
 	CountedUntil time.Time `json:"counted_until,omitzero"`
 	// Those seqs are of the log that has Hash at Cut. Marks are those of its call.Cursor, and show how much another log shares with it.

@@ -116,7 +116,17 @@ func decide[T any](ctx context.Context, c *Client, cloudlet, action string, deci
 // AcceptLoss gives up a cloudlet's lost reports, so that it is counted again.
 // It returns how far the cloudlet's log had been known to reach.
 func (c *Client) AcceptLoss(ctx context.Context, cloudlet, by, note string) (cut uint64, err error) {
-	reply, err := decide[struct{ Cut uint64 }](ctx, c, cloudlet, "accept-loss", map[string]any{"by": by, "note": note})
+	known, err := call[struct{ Losses []struct{ Cloudlet string } }](ctx, c, request{method: http.MethodGet, path: "/v1/losses"})
+	if err != nil {
+		return 0, err
+	}
+	follows := 0 // A hub that is paused may carry the request out long after another has.
+	for _, loss := range known.Losses {
+		if loss.Cloudlet == cloudlet {
+			follows++
+		}
+	}
+	reply, err := decide[struct{ Cut uint64 }](ctx, c, cloudlet, "accept-loss", map[string]any{"by": by, "note": note, "follows": follows})
 	if err != nil {
 		return 0, err
 	}
