@@ -53,6 +53,7 @@ type command struct {
 	Rule        *ruleCommand   `json:"rule,omitempty"`
 	SetRules    *RulesChange   `json:"set_rules,omitempty"`
 	AcceptLoss  *Loss          `json:"accept_loss,omitempty"`
+	LossFollows *int           `json:"loss_follows,omitempty"`
 	Revoke      *Revocation    `json:"revoke,omitempty"`
 	Reincarnate *reincarnation `json:"reincarnate,omitempty"`
 
@@ -320,7 +321,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.SetRules != nil:
 		return m.decideRules(*c.SetRules)
 	case c.AcceptLoss != nil:
-		return m.decideLoss(*c.AcceptLoss, m.isOfFormat6(c))
+		return m.decideLoss(*c.AcceptLoss, c.LossFollows, m.isOfFormat6(c))
 	case c.Revoke != nil:
 		return m.decideRevocation(*c.Revoke)
 	case c.Reincarnate != nil:

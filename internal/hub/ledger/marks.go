@@ -22,8 +22,8 @@ type Loss struct {
 	// before the loss was accepted. The ledger sets both.
 	Cut  uint64 `json:"cut"`
 	Step uint64 `json:"step"`
-	// Follows, unless nil, counts the cloudlet's accepted losses that its author knew of. It is only in a command.
-	Follows *int `json:"follows,omitempty"`
+	// Follows, unless nil, counts the cloudlet's accepted losses that its author knew of. It is not recorded.
+	Follows *int `json:"-"`
 }
 
 // Marks returns the mark with the highest cut of each cloudlet.
@@ -38,7 +38,7 @@ func (l *Ledger) SaveMarks(marks map[string]Mark) error {
 // AcceptLoss takes the cut out of a cloudlet's mark, so that the log which it has now is
 // counted again.
 func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {
-	e, err := l.submit(command{AcceptLoss: &loss})
+	e, err := l.submit(command{AcceptLoss: &loss, LossFollows: loss.Follows})
 	if err != nil {
 		return Loss{}, err
 	}
@@ -69,7 +69,7 @@ func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 }
 
 // decideLoss takes an acceptance for an old one if the cloudlet counts unharmed. The releases up to format 6 did not.
-func (m *memory) decideLoss(loss Loss, isOfFormat6 bool) (effect, error) {
+func (m *memory) decideLoss(loss Loss, follows *int, isOfFormat6 bool) (effect, error) {
 	if err := checkAuthor(loss.By); err != nil {
 		return effect{}, err
 	}
@@ -85,7 +85,7 @@ func (m *memory) decideLoss(loss Loss, isOfFormat6 bool) (effect, error) {
 		return effect{}, refuse("no ranking has counted a cloudlet %q; use an ID from a ranking's missing list", loss.Cloudlet)
 	}
 	others := slices.DeleteFunc(slices.Clone(m.losses), func(earlier Loss) bool { return earlier.Cloudlet != loss.Cloudlet })
-	if loss.Follows != nil && *loss.Follows != len(others) {
+	if follows != nil && *follows != len(others) {
 		return effect{}, &Conflict{"a loss of that cloudlet was accepted meanwhile, and this is another; look at `crest status`, and accept this one if you mean it"}
 	}
 	loss.Cut, loss.Step, loss.At, loss.Follows = mark.Cut, uint64(len(m.published)), loss.At.UTC(), nil
