@@ -144,6 +144,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	if cfg.SMS != nil {
 		texts := sms.New(*cfg.SMS, log, health.rulesForSenders, health.replies.AnswersAfter)
 		texts.WasTexted, texts.NoteTexted = health.replies.WasTexted, health.outbox.NoteTexted
+		health.untexted = texts.Untexted
 		mux.Handle(sms.Path, texts)
 		group.Go(func() error { texts.Run(ctx); return nil })
 	}

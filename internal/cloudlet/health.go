@@ -18,6 +18,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/operation"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/step/tally"
@@ -49,6 +50,8 @@ type health struct {
 	firstHasEnded bool
 	// lastMarked is the last argument of marked that needed a change, and its result.
 	lastMarked atomic.Pointer[[2]*rules.Rules]
+	// untexted is nil without a gateway for text messages.
+	untexted func() []report.OriginID
 	// forDesk is nil but on a link aside.
 	forDesk *logForDesk
 	// takeHidden saves the list of hidden photos.

@@ -141,7 +141,7 @@ func (h *health) readerAtSwitch() store.Reader {
 	overlooked := func(through uint64) []uint64 {
 		return alarm.Overlooked(alarm.Options{Producer: h.id, Log: h.log, Rules: h.rules.Load, Scheme: func() *tally.Scheme { return nil }}, through)
 	}
-	return store.Reader{SaysExercise: h.rulesForSenders().Settings.Drill, Sort: sortOf, House: houseOf, Overlooked: overlooked}
+	return store.Reader{SaysExercise: h.rulesForSenders().Settings.Drill, Sort: sortOf, House: houseOf, Overlooked: overlooked, Untexted: h.untexted}
 }
 
 // stopAtNextOperation also serves a log that has learnt of one from its mirror. A post stops at a purge too,

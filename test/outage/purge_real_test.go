@@ -18,7 +18,7 @@ func TestAPurgeOfARealOperationLeavesOnlyTheCarriedCalls(t *testing.T) {
 	var hers struct{ Code string }
 	r.must(json.Unmarshal(r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`)), &hers))
 	r.post(far, "application/json", []byte(`{"reporter": "ben", "text": "We are trapped at 40 Oak Avenue"}`))
-	r.post(far, "application/json", []byte(`{"reporter": "cy", "text": "We live at 50 Fir Road"}`))
+	r.post(far, "application/json", []byte(`{"reporter": "cy", "text": "It is 50 Fir Road"}`))
 	r.wantText("/v1/calls", "40 Oak Avenue")
 	r.wantText("/v1/calls", "30 Ash Street")
 	r.settled()

@@ -2,6 +2,7 @@ package outage
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -25,9 +26,19 @@ func TestWordsThatWereRankedBeforeASwitchJoinTheirCallAfterIt(t *testing.T) {
 }
 
 func TestAnAnswerToAClosedCallOutlastsASwitchThatItsCloudletMisses(t *testing.T) {
+	for _, isDrill := range []bool{false, true} {
+		t.Run(fmt.Sprint("in a drill: ", isDrill), func(t *testing.T) { answerAcrossSwitches(t, isDrill) })
+	}
+}
+
+func answerAcrossSwitches(t *testing.T, isDrill bool) {
 	r := start(t, plan{})
+	if isDrill {
+		r.crest("operation", "start", "spring", "--drill")
+		r.awaitFollowing()
+	}
 	var hers struct{ Code string }
-	r.must(json.Unmarshal(r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`)), &hers))
+	r.must(json.Unmarshal(r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street. This is not a drill"}`)), &hers))
 	r.wantText("/v1/calls", "30 Ash Street")
 	r.settled()
 	heal := cut(r, far)

@@ -2,6 +2,7 @@ package sms
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,5 +68,27 @@ func TestATextThatStayedInADrillIsAnsweredOnlyOnceItIsFetched(t *testing.T) {
 	texter.textAll(t.Context(), answers, time.Now())
 	if len(taken) != 1 || <-taken != "A boat is coming" {
 		t.Error("the phone has not got just the real answer")
+	}
+}
+
+func TestAnAnswerThatTheGatewayHasNotTakenOutlastsASwitch(t *testing.T) {
+	var status atomic.Int64
+	status.Store(http.StatusOK)
+	d, answers, taken := answering(t, store.Numbering, &status)
+	d.answers = func(uint64) ([]call.Reply, uint64, <-chan struct{}) { return slices.Clone(answers[:1]), 1, nil }
+	log := d.log.(*store.Store)
+	if err := log.SetClock(time.Now(), time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	now, _ := log.Now()
+	next, closed := operation.ID(now.UnixMilli()+2), operation.Handover{Counted: log.Head(), Sent: log.Head(), Cut: log.Head()}
+	closed.Hash, _ = log.Hash(closed.Cut)
+	order := operation.Order{List: operation.List{{}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: closed}}
+	if err := log.Follow(t.Context(), order, store.Reader{Sort: func(*report.Report) store.Sort { return store.Plea }, Untexted: d.Untexted}); err != nil {
+		t.Fatal(err)
+	}
+	d.newTexter().textAll(t.Context(), answers[:1], time.Now())
+	if len(taken) != 1 || len(d.Untexted()) > 0 {
+		t.Errorf("the phone has got %d texts, and %v still wait", len(taken), d.Untexted())
 	}
 }

@@ -59,6 +59,20 @@ func (d *Desk) newTexter() *texter {
 	return t
 }
 
+// Untexted returns the reports whose senders wait for an answer by text.
+func (d *Desk) Untexted() (origins []report.OriginID) {
+	t := d.newTexter()
+	answers, _, _ := d.answers(0)
+	answers = slices.DeleteFunc(answers, t.isDone)
+	t.findPhones(answers)
+	for _, answer := range answers {
+		if t.phones[answer.Key] != "" {
+			origins = append(origins, answer.To...)
+		}
+	}
+	return origins
+}
+
 // Run texts each answer to a sender of SMS, and fetches the messages of a bearerbox, or those that Twilio has given up, until ctx ends.
 func (d *Desk) Run(ctx context.Context) {
 	var fetching sync.WaitGroup

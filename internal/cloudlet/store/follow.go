@@ -55,6 +55,9 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 		if err != nil {
 			return err
 		}
+		if o.Drill { // A word from before it would make an actor's call real.
+			next.Words = nil
+		}
 		next = next.withFetched(lacked, lacked) // They have had no link to leave by.
 		now.Shares = append(now.Shares, next)
 		for j := 0; j < len(now.Shares)-1 && now.kept() > mostKept; j++ { // Nothing reads an ended operation's calls from the log.

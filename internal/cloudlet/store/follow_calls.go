@@ -21,7 +21,7 @@ import (
 //   - a closed call whose sender has written since, unheard, and in a drill the call of someone who has since said that it is real;
 //   - a recent address that stands alone, whose call may wait at a cloudlet that is away;
 //   - the pleas that an earlier release has passed over;
-//   - a closed call whose answer may not have come yet.
+//   - a closed call whose answer has yet to come, or to be texted.
 
 // Sort is what a report is to the commanders.
 type Sort int
@@ -47,6 +47,8 @@ type Reader struct {
 	House func(*report.Report) string
 	// Overlooked returns the seqs of the pleas and words that an earlier release has not sent, of those up to a seq.
 	Overlooked func(through uint64) []uint64
+	// Untexted, unless nil, returns the reports whose senders have an answer that no gateway has taken yet.
+	Untexted func() []report.OriginID
 }
 
 // mostRecalled is how many of a sender's messages go to the hubs again with a closed call.
@@ -104,7 +106,7 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	}
 	maps.Copy(k.kept, k.overlooked)
 	maps.Copy(k.kept, k.recalled)
-	answered, err := k.seqsOf(h.Answered)
+	answered, err := k.answered()
 	if err != nil {
 		return err
 	}
@@ -182,6 +184,20 @@ func (k *keeper) keepCarried() (err error) {
 		}
 	}
 	return nil
+}
+
+// answered returns the reports whose answers have yet to come, or to be texted.
+func (k *keeper) answered() ([]uint64, error) {
+	seqs, err := k.seqsOf(k.Answered)
+	if k.Untexted == nil {
+		return seqs, err
+	}
+	for _, origin := range k.Untexted() {
+		if saved, err := k.FindOrigin(origin); err == nil && k.ended.has(saved.Seq) && k.isReal(&saved) {
+			seqs = append(seqs, saved.Seq)
+		}
+	}
+	return seqs, err
 }
 
 // seqsOf leaves out the origins that the log lacks.

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"crest/internal/model/call"
 	"crest/internal/model/operation"
@@ -58,5 +59,19 @@ func TestARetryOfACorrectionIsARepeatAfterItsTargetHasStayedBehind(t *testing.T)
 	seq, isRepeat, err := s.Save(t.Context(), &report.Report{ID: "1", Reporter: "ana", Text: "hello again", Corrects: 1}, nil)
 	if seq != 2 || !isRepeat || err != nil {
 		t.Fatalf("the retry is report %d, repeated: %v, %v", seq, isRepeat, err)
+	}
+}
+
+func TestOnlyARealOperationGetsTheWordsOfTheLast(t *testing.T) {
+	for _, isDrill := range []bool{false, true} {
+		s := logOf(t, "vera: hello")
+		next, h := operation.Operation{ID: soon(s), Drill: isDrill}, operation.Handover{Counted: 1, Cut: 1, Sent: 1, CallsFrom: time.Now().Add(-time.Hour)}
+		h.Hash, _ = s.Hash(1)
+		must(t, s.Follow(t.Context(), operation.Order{List: operation.List{{}, next}, Handovers: map[operation.ID]operation.Handover{next.ID: h}}, byFirstWord(false)))
+		hasWord := false
+		must(t, s.ScanWithWords(0, 1, func(_ Saved, isEnded bool) error { hasWord = isEnded; return nil }))
+		if hasWord == isDrill {
+			t.Errorf("the next operation is a drill: %v, and has the word: %v", isDrill, hasWord)
+		}
 	}
 }

@@ -108,7 +108,7 @@ func (x index) unfinished(choice Choice) Unfinished {
 	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
 	c.listLeftBehind(&u, choice)
-	x.listOwedAnswers(&u, choice.UnheardSince)
+	c.listOwedAnswers(&u, choice.UnheardSince)
 	u.ids.Ceilings, u.ids.KeepsVersions = x.ceilings(holders), true
 	return u
 }
@@ -246,22 +246,31 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 }
 
 // listOwedAnswers notes those that some cloudlets may lack, but for the ones that go along with their decisions.
-func (x index) listOwedAnswers(u *Unfinished, unheardSince map[string]time.Time) {
+func (c *cargo) listOwedAnswers(u *Unfinished, unheardSince map[string]time.Time) {
 	owed, isCarried := map[string][]call.Reply{}, map[uint64]bool{}
 	u.ids.Answers, u.posts = owed, map[string][]call.Mark{}
 	for _, d := range u.decisions {
 		isCarried[d.Key] = true
 	}
 	for cloudlet, since := range unheardSince {
-		for stored := range x.scan(key(repliesTable, hashOf(cloudlet), call.Answers), nil, false) {
+		for stored := range c.scan(key(repliesTable, hashOf(cloudlet), call.Answers), nil, false) {
 			r := wire.NewReader(stored.Value())
 			_, _, reply := r.Uint(), r.Uint(), call.ReadReply(r, report.OriginID{})
-			if reply.Key != 0 && !reply.At.Before(since) && !isCarried[reply.Key] && x.get(key(textedTable, reply.Key)) == nil {
+			if reply.Key != 0 && !reply.At.Before(since) && !isCarried[reply.Key] && c.get(key(textedTable, reply.Key)) == nil && slices.ContainsFunc(reply.To, c.isOfARealCaller) {
 				owed[cloudlet] = append(owed[cloudlet], reply)
 				u.posts[cloudlet] = append(u.posts[cloudlet], call.Mark{Seq: lastNumber(stored.Key()), Hash: xxhash.Sum64(stored.Value())})
 			}
 		}
 	}
+}
+
+// isOfARealCaller is true of any report, but in a drill.
+func (c *cargo) isOfARealCaller(origin report.OriginID) bool {
+	if c.isReal == nil {
+		return true
+	}
+	found := c.rowWith(call.Ref{Key: call.KeyOf(origin)})
+	return found != nil && c.hasRealSender(found)
 }
 
 // OwedAnswers names the cloudlets whose answers go along without their rows.

@@ -65,7 +65,7 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	for began := time.Now(); ended.Drill && len(s.yetToFollow(ended.ID)) > 0 && time.Since(began) < rollPatience && sleep.For(ctx, noteGap); {
 	}
 	choice := calls.Choice{IsReal: s.Ledger.RealInTheDrill(), ForADrill: r.Drill, Counted: s.counted()}
-	if !ended.Drill && !r.Drill {
+	if !r.Drill {
 		choice.UnheardSince = s.unheardSince(s.Clock.Now())
 		for _, away := range s.yetToFollow(ended.ID) {
 			choice.UnheardSince[away] = time.Time{}
