@@ -63,9 +63,19 @@ func (r *rig) callsUntil(what string, wanted func(callsPage) bool) (p callsPage)
 // wantCalls waits for exactly these scenes, of one call each.
 func (r *rig) wantCalls(states map[string]call.State) {
 	r.Helper()
-	p := r.callsUntil(fmt.Sprint("the calls are ", states), func(p callsPage) bool { return p.Counts.Calls >= len(states) })
+	r.wantCallsWith(states, nil)
+}
+
+// wantCallsWith is for rows that have more than their one call.
+func (r *rig) wantCallsWith(states map[string]call.State, more map[string]int) {
+	r.Helper()
+	all := len(states)
+	for _, n := range more {
+		all += n
+	}
+	p := r.callsUntil(fmt.Sprint("the calls are ", states), func(p callsPage) bool { return p.Counts.Calls >= all })
 	for _, row := range p.Calls {
-		if row.State != states[row.ID] || row.Calls != 1 || len(p.Calls) != len(states) {
+		if row.State != states[row.ID] || row.Calls != 1+more[row.ID] || len(p.Calls) != len(states) {
 			r.Fatalf("want %v, got %+v", states, p.Calls)
 		}
 	}

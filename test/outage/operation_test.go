@@ -94,6 +94,7 @@ func TestFromADrillToAStorm(t *testing.T) {
 			r.tell(far, depot, 5)
 			revive()
 			heal()
+			fetched := map[string]int{}
 			wantStorm := func(calls ...string) {
 				t.Helper()
 				r.awaitFollowing()
@@ -101,7 +102,7 @@ func TestFromADrillToAStorm(t *testing.T) {
 				for _, id := range calls {
 					states[id] = call.Open
 				}
-				r.wantCalls(states)
+				r.wantCallsWith(states, fetched)
 				r.ranked(depot)
 				if p := r.settled(); p.at(depot).Reporters != 5 || p.at(depot).ID == played || p.at(market).ID != "" {
 					t.Fatalf("the storm's ranking is %+v", p.Events)
@@ -120,6 +121,7 @@ func TestFromADrillToAStorm(t *testing.T) {
 			correction := household(1, attic+", this is real")
 			correction.Corrects = 2 // That actor's call in the drill.
 			corrected := r.call(correction)
+			fetched[corrected] = 1 // Its sender has said that it is real, so that call joins it.
 			r.hub = hubs - 1
 			wantStorm(real, again, corrected)
 			r.wantText("/v1/operations/spring/rankings/latest.cap", "<status>Exercise</status>")
