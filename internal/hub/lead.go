@@ -109,6 +109,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	uplinks := edge.Uplinks(h.ledger)
 	collector := calls.NewCollector(h.calls, h.clock.Now, h.ledger)
 	collector.Uplink, collector.Locate = uplinks, streets.Locator(h.cfg.AddressBook, h.currentRules)
+	collector.RealInTheDrill = h.ledger.RealInTheDrill
 	postman := calls.NewPostman(h.calls, h.clock.Now, uplinks)
 	corrections := matchmaker.New(h.ledger, h.clock.Now)
 	memos := memo.NewKeeper(h.ledger, h.members.MemoKeys, h.members.Directory, listener, h.clock.Now, collector.Waiting)

@@ -266,6 +266,16 @@ func (r *rig) startADrillWithoutFar() (heal func()) {
 	return heal
 }
 
+func (r *rig) wantBeforeEveryActor() {
+	r.Helper()
+	const anActorsMost = 295
+	for _, row := range get[callsPage](r, "/v1/calls").Calls {
+		if row.Real != (row.Urgency > anActorsMost) {
+			r.Errorf("%s has an urgency of %d, and is real: %v", row.ID, row.Urgency, row.Real)
+		}
+	}
+}
+
 // wantOnlyTheFirstCallReal reads a drill's two calls in each format, and as a webhook gets them.
 func (r *rig) wantOnlyTheFirstCallReal() {
 	r.Helper()
@@ -277,6 +287,7 @@ func (r *rig) wantOnlyTheFirstCallReal() {
 			r.Errorf("%s should have each of %q once: %s", path, marks, body)
 		}
 	}
+	r.wantBeforeEveryActor()
 	var exercise sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var push struct {
@@ -346,6 +357,7 @@ func TestAPleaFromAFormThatNeverHeardOfADrillIsRealInABundleToo(t *testing.T) {
 	r.crest("bundle", "take", bundle, "p2")
 	r.crest("bundle", "load", bundle)
 	r.wantText("/v1/calls", attic)
+	r.wantBeforeEveryActor()
 	r.crest("operation", "start", "storm", "--wait", "0s")
 	r.wantText("/v1/status", `"operation":"storm"`)
 	r.wantText("/v1/calls", attic)

@@ -13,6 +13,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
@@ -334,6 +335,9 @@ func (a *Alarm) callOf(r reader, it *item) (call.Call, []uint64, error) {
 	}
 	c := r.callWith(r.read(saved), &it.word)
 	c.Flood = it.flood
+	if a.Log.CameBeforeTheDrill(&saved) {
+		c.Plight.Signs |= plight.NoDrill
+	}
 	f := it.fold
 	if f == nil {
 		return c, []uint64{it.seq}, nil

@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/operation"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 func TestAReplyOfRealJustAfterADrillBringsItsTextsAlong(t *testing.T) {
@@ -90,5 +91,32 @@ func TestAnAnswerThatTheGatewayHasNotTakenOutlastsASwitch(t *testing.T) {
 	d.newTexter().textAll(t.Context(), answers[:1], time.Now())
 	if len(taken) != 1 || len(d.Untexted()) > 0 {
 		t.Errorf("the phone has got %d texts, and %v still wait", len(taken), d.Untexted())
+	}
+}
+
+func TestWhoeverPleadedBeforeADrillIsNotToldOfTheExercise(t *testing.T) {
+	d, log := newDesk(t, config.Kannel)
+	if err := log.SetClock(time.Now(), time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	const from = "password=" + secret + "&from=%2B1504555015"
+	for _, text := range []string{"1&id=1&text=I+feel+dizzy+at+16+Ash+Street", "2&id=2&text=I+feel+dizzy+at+9+Elm+Street", "3&id=3&text=Good+morning"} {
+		fromKannel(d, from+text)
+	}
+	now, _ := log.Now()
+	order := operation.Order{List: operation.List{{}, {ID: operation.ID(now.UnixMilli() + 2), Drill: true}}}
+	if err := log.Follow(t.Context(), order, store.Reader{Sort: func(*report.Report) store.Sort { return store.Plea }}); err != nil {
+		t.Fatal(err)
+	}
+	if err := log.SetClock(time.Now(), time.Now().Add(time.Minute), 0); err != nil {
+		t.Fatal(err)
+	}
+	drill := rules.Default()
+	drill.Settings.Drill = true
+	d.rules, d.senders, d.pacer = func() *rules.Rules { return drill }, &senders{log: log}, newPacer() // A cloudlet restarts as it follows.
+	for text, isActor := range map[string]bool{"1&id=4&text=I+cannot+breathe": false, "2&id=5&text=Yes": false, "3&id=6&text=We+are+trapped": true, "4&id=7&text=We+are+trapped": true} {
+		if reply := fromKannel(d, from+text).Body.String(); reply == "" || strings.Contains(reply, "EXERCISE") != isActor {
+			t.Errorf("%s gets %q", text, reply)
+		}
 	}
 }

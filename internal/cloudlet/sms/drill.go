@@ -49,6 +49,10 @@ func (d *Desk) takesForAnActor(number string) bool {
 	if !d.rules().Settings.Drill {
 		return false
 	}
-	texts := d.senders.textsOf(d.reporterOf(number))
-	return !slices.ContainsFunc(texts, func(text store.Saved) bool { return text.Report.SaysNoDrill() })
+	return !slices.ContainsFunc(d.senders.allTextsOf(d.reporterOf(number)), d.provesReal)
+}
+
+// provesReal reports whether the hubs have a text, and take its sender for real by it. Whoever else is in danger must be told to say so.
+func (d *Desk) provesReal(text store.Saved) bool {
+	return text.Report.SaysNoDrill() || d.log.CameBeforeTheDrill(&text) && !d.log.IsSettled(text.Seq) && (d.isCall(text) || d.isDoubtful(text))
 }

@@ -46,8 +46,10 @@ func (s *senders) catchUp() {
 			return nil
 		})
 	}
+	operations, _ := s.log.Operations()
+	needsAll := operations.Running().Drill // A caller stays real for as long as it lasts.
 	head, found := s.log.Head(), map[string][]uint64{}
-	for through, hasPassed := head, false; through > s.through && !hasPassed; through -= min(through-s.through, searchStep) {
+	for through, hasPassed := head, false; through > s.through && (needsAll || !hasPassed); through -= min(through-s.through, searchStep) {
 		err := store.ScanPastDamage(s.log, through-min(through-s.through, searchStep), through, func(saved store.Saved) error {
 			if saved.Received.After(s.newest) {
 				s.newest = saved.Received
@@ -73,18 +75,24 @@ func isOld(saved store.Saved, newest time.Time) bool {
 	return !saved.Received.IsZero() && newest.Sub(saved.Received) > answerFor
 }
 
-// textsOf returns, the oldest first, those of a sender's texts of the log's last day that can be read, and that no answer has replaced.
-func (s *senders) textsOf(reporter string) (texts []store.Saved) {
+// allTextsOf returns, the oldest first, those of a sender's texts that can be read. Outside a drill it may lack those from before the log's last day.
+func (s *senders) allTextsOf(reporter string) (texts []store.Saved) {
 	s.catchUp()
 	s.mu.Lock()
-	seqs, held, newest := s.seqs[reporter], s.held[reporter], s.newest
+	seqs, held := s.seqs[reporter], s.held[reporter]
 	s.mu.Unlock()
 	for _, seq := range seqs {
 		if saved, err := s.log.Get(seq); err == nil && saved.Report.Reporter == reporter {
 			texts = append(texts, saved)
 		}
 	}
-	texts = append(texts, held...)
+	return append(texts, held...)
+}
+
+// textsOf returns those of the log's last day that no answer has replaced.
+func (s *senders) textsOf(reporter string) []store.Saved {
+	texts := s.allTextsOf(reporter)
+	newest := s.lastStamp()
 	replaced := map[string]bool{}
 	for i, text := range texts {
 		replaced[text.Report.CorrectsID] = true

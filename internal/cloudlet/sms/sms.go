@@ -34,6 +34,8 @@ type Log interface {
 	Find(reporter, id string) (store.Saved, error)
 	MayHaveHad(r *report.Report, sent time.Time) (bool, error)
 	Operations() (operation.List, <-chan struct{})
+	CameBeforeTheDrill(*store.Saved) bool
+	IsSettled(seq uint64) bool
 	LeftInTheDrill(reporter string) ([]store.Saved, error)
 	Now() (time.Time, bool)
 	Get(seq uint64) (store.Saved, error)

@@ -155,9 +155,7 @@ func (k *keeper) isReal(saved *Saved) bool {
 }
 
 func (k *keeper) isRealItself(saved *Saved) bool {
-	last := k.ended.known.Running()
-	return !last.Drill || k.ended.Missed(saved.Seq) || saved.Report.SaysNoDrill() ||
-		k.ended.known.WasRealBefore(last.ID, operation.Message{Home: k.Producer(), Received: saved.Received})
+	return !k.ended.known.Running().Drill || saved.Report.SaysNoDrill() || k.ended.isUnwarned(k.Producer(), saved)
 }
 
 func (k *keeper) isSent(seq uint64) bool {

@@ -61,7 +61,7 @@ func (r *reader) proofOf(thread uint64) *message {
 func (r *reader) hasRealSender(of *row) bool {
 	for it := range r.items(of, false) {
 		m := r.message(it.Key)
-		looksOn := of.Reporters > 1 && (m.Crowd || scene.EchoOf(&m.Call) != 0)
+		looksOn := of.Reporters > 1 && scene.LooksOn(&m.Call)
 		if r.isReal(m.Producer, &m.Call) || !looksOn && slices.ContainsFunc(m.Threads, func(id uint64) bool { return r.proofOf(id) != nil }) {
 			return true
 		}

@@ -60,6 +60,8 @@ type Collector struct {
 	Uplink func(cloudlet string) (epoch time.Duration, budget int64)
 	// Locate, unless nil, may give positions to a cloudlet's calls before they are committed.
 	Locate func(cloudlet string, calls []call.Call)
+	// RealInTheDrill, unless nil, is the ledger's.
+	RealInTheDrill func() func(producer string, c *call.Call) bool
 
 	follower *follower
 	register *Register

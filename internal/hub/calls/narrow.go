@@ -14,6 +14,7 @@ func (r *Register) SumUp(shown *Row, keeps func(*Message) bool) {
 					sum.Plight, sum.Ticked, sum.HasPhotos = sum.Plight.With(it.Counted(m.Plight)), sum.Ticked || m.Ticked, sum.HasPhotos || m.HasPhotos && !it.Replaced
 				}
 			}
+			sum.Plight = found.withRealness(sum.Plight)
 		}
 		return nil
 	})

@@ -339,7 +339,7 @@ func codePart(c coder, p *scene.Part) {
 	numbers(c, &p.Calls, &p.Others, &p.Elsewhere)
 	numbers(c, &p.At.Lat, &p.At.Lon)
 	numbers(c, &p.ReachM)
-	flags(c, &p.Cleared, &p.Crowd, &p.Flood, &p.Joins)
+	flags(c, &p.Cleared, &p.Crowd, &p.Flood, &p.Joins, &p.Real, &p.RealOnlooker)
 	list(c, &p.Items, codeItem)
 	list(c, &p.Witnesses, func(c coder, w *scene.Witness) {
 		numbers(c, &w.Name)
@@ -388,7 +388,7 @@ func (r *row) code(c coder) {
 	codeRef(c, &r.Bearer)
 	texts(c, &r.ID)
 	numbers(c, &r.Updated, &r.CrowdEvent, &r.Sender, &r.Turn, &r.Raised, &r.Retold, &r.NotedAt)
-	numbers(c, &r.Parts, &r.Items, &r.Calls, &r.Reporters, &r.Cleared, &r.Crowds, &r.Floods, &r.Elsewhere)
+	numbers(c, &r.Parts, &r.Items, &r.Calls, &r.Reporters, &r.Cleared, &r.Crowds, &r.Floods, &r.Reals, &r.RealOnlookers, &r.Elsewhere)
 	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended, &r.Noted)
 	list(c, &r.Decisions, codeDecided)
 	numbers(c, &r.Changed)

@@ -108,6 +108,7 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	if t.Locate != nil {
 		t.Locate(t.cloudlet, f.Batch.Calls)
 	}
+	t.markRealCopies(t.cloudlet, f.Batch.Calls)
 	number, note := t.frames, stream.Note
 	if len(data) >= backlogBytes {
 		note = stream.NoteUrgently

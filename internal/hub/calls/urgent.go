@@ -48,6 +48,7 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 			}
 		}
 	}
+	e.Plight = e.withRealness(e.Plight)
 	for _, d := range made {
 		texts = append(texts, d.Note)
 	}
@@ -55,6 +56,14 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	if e.State() == call.Closed {
 		l.ClosedAt = milliOf(ed.storedDecision(e.Decision().Key).At)
 	}
+}
+
+// withRealness gives a sum of a row's messages the sign NoDrill by its senders, whichever of their messages stand.
+func (r *row) withRealness(p plight.Plight) plight.Plight {
+	if p.Signs &^= plight.NoDrill; r.IsReal() {
+		p.Signs |= plight.NoDrill
+	}
+	return p
 }
 
 func (r *row) allClear() bool { return r.Cleared >= r.Reporters }

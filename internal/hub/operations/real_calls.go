@@ -86,7 +86,9 @@ func (s *Service) callsToCarry(ctx context.Context, ended operation.Operation, r
 	case r.Drill && len(silent) > 0:
 		return refuse("may have pleas that wait at %s, and a drill would take them for an actor's; bring those cloudlets back, or retire them", someOf(silent))
 	}
-	if !r.Drill {
+	if r.Drill {
+		left.EnterDrill(choice.IsReal)
+	} else {
 		left.LeaveDrills()
 	}
 	s.leaveDeliveredAnswers(ctx, left)
@@ -164,7 +166,9 @@ func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 		h.Drift = b.Operation.Drift
 		b.Handovers[id] = h
 	}
-	if left.OfABackup(); !b.Operation.Drill {
+	if left.OfABackup(); b.Operation.Drill {
+		left.EnterDrill(choice.IsReal)
+	} else {
 		left.LeaveDrills()
 	}
 	if !slices.ContainsFunc(list[i:], operation.Operation.IsPurged) {

@@ -27,7 +27,7 @@ const (
 	Hurt
 	// Frail is for someone who is a child, old, disabled or pregnant.
 	Frail
-	// NoDrill, in a drill, is the sender's own word that the emergency is real. No reader of texts gives it.
+	// NoDrill marks a drill's message that is real: its sender says so, or had not been told of the drill. No reader of texts gives it.
 	NoDrill
 
 	// AllSigns are those that tell of the people.

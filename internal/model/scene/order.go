@@ -38,6 +38,8 @@ type version struct {
 	possiblePlea, wasPossiblePlea bool
 	// places means that it is a bare place or contact, just before a possible plea.
 	places bool
+	// isReal is its sign NoDrill, which is taken off its Plight, so that a drill's rows are those of the next operation.
+	isReal bool
 	// early means that it was written before its sender's call.
 	early bool
 	// countedBy are its sender's later repeats of it that travelled with it as a count.
@@ -95,7 +97,8 @@ func (v *version) namedDangers() plight.Signs {
 func inOrder(messages []*Message) []*version {
 	versions := make([]*version, len(messages))
 	for i, m := range messages {
-		versions[i] = &version{Message: *m, moment: Moment{Milli: max(milliOf(m.Received), m.NotBefore)}}
+		versions[i] = &version{Message: *m, moment: Moment{Milli: max(milliOf(m.Received), m.NotBefore)}, isReal: m.Plight.Signs&plight.NoDrill != 0}
+		versions[i].Plight.Signs &^= plight.NoDrill
 	}
 	findTargets(versions)
 	findCounts(versions)

@@ -31,6 +31,8 @@ type Part struct {
 	Cleared, Crowd, Flood bool
 	// Standing means that no correction has ended all of its calls.
 	Standing bool
+	// Real means that its sender has a message with the sign NoDrill, in any row. A RealOnlooker has one elsewhere, and here only looks on.
+	Real, RealOnlooker bool
 	Likeness
 }
 
@@ -223,6 +225,14 @@ func (d *draft) finish() Part {
 	slices.SortFunc(p.Items, Item.Compare)
 	return p
 }
+
+// onlyLooksOn reports whether each of a row's messages may be one of a crowd's, and none is real by itself.
+func (d *draft) onlyLooksOn() bool {
+	return !slices.ContainsFunc(d.messages, func(v *version) bool { return v.isReal || !LooksOn(&v.Call) })
+}
+
+// LooksOn reports whether a call is of a kind that strangers repeat.
+func LooksOn(c *call.Call) bool { return c.Crowd || EchoOf(c) != 0 }
 
 // markOn is standingMark for a row's ith item. A decision on another household's row settles nothing here.
 func (d *draft) markOn(i int, before uint64) Mark {

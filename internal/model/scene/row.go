@@ -17,7 +17,7 @@ type Row struct {
 
 	Parts, Items, Calls, Reporters, Elsewhere int
 	// These count the parts that are so.
-	Cleared, Crowds, Floods int
+	Cleared, Crowds, Floods, Reals, RealOnlookers int
 	// Open, Acknowledged and Closed count the items that are so, but Open leaves out the Repeats.
 	Open, Acknowledged, Closed int
 	// Repeats counts a crowd's calls that nobody has decided on, and NewWords their texts that no decided call has too.
@@ -41,6 +41,8 @@ func (r *Row) Add(p *Part, by int, said func(words uint64) *Said) {
 	r.Reporters += by * (1 + p.Others)
 	r.Cleared += by * oneIf(p.Cleared)
 	r.Floods += by * oneIf(p.Flood)
+	r.Reals += by * oneIf(p.Real)
+	r.RealOnlookers += by * oneIf(p.RealOnlooker)
 	if r.Crowds += by * oneIf(p.Crowd); p.Crowd {
 		r.CrowdEvent = p.Event
 	}
@@ -94,6 +96,9 @@ func (r *Row) State() call.State {
 
 // Shared reports whether a row is more than one device's.
 func (r *Row) Shared() bool { return r.Crowds > 0 || r.Reporters > 1 }
+
+// IsReal reports whether a row is no part of a drill. What one of a crowd has written elsewhere says nothing of its scene.
+func (r *Row) IsReal() bool { return r.Reals > 0 || r.RealOnlookers > 0 && r.Reporters <= 1 }
 
 // Flood reports whether only devices that flood, or are muted, have called.
 func (r *Row) Flood() bool { return r.Floods == r.Parts }

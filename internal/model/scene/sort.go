@@ -108,9 +108,13 @@ func partsOf(sender uint64, messages []*Message) []Part {
 	}
 	s.takeUncalled(len(s.uncalled))
 	showToKin(ordered)
-	parts := make([]Part, len(s.drafts))
+	parts, hasRealSender := make([]Part, len(s.drafts)), slices.ContainsFunc(ordered, func(v *version) bool { return v.isReal })
 	for i, d := range s.drafts {
 		parts[i] = d.finish()
+		if hasRealSender {
+			parts[i].RealOnlooker = d.onlyLooksOn()
+			parts[i].Real = !parts[i].RealOnlooker
+		}
 	}
 	if len(parts) > 1 {
 		s.keepApart(parts)
