@@ -64,8 +64,17 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 }
 
 func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) error {
-	read := func(each func(*item) error) error {
-		return s.items(ctx, to.progress, func(it *item) error {
+	read := s.asSent(ctx, to.progress)
+	if over == 0 {
+		return s.trend.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
+	}
+	return s.trend.sorted(read, replay(ctx, s.Rows, over, to))
+}
+
+// asSent goes through the rows in the form in which they are sent.
+func (s *source) asSent(ctx context.Context, p *progress) func(each func(*item) error) error {
+	return func(each func(*item) error) error {
+		return s.items(ctx, p, func(it *item) error {
 			if !s.Layout.Own {
 				it.makePlain()
 				it.Report.Row, it.Marks = it.rowKey(), it.marks()
@@ -73,10 +82,6 @@ func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) err
 			return each(it)
 		})
 	}
-	if over == 0 {
-		return s.trend.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
-	}
-	return s.trend.sorted(read, replay(ctx, s.Rows, over, to))
 }
 
 // Guess returns the mapping by which Import would read a file.
@@ -104,6 +109,9 @@ func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) er
 		_, err := out.Write(append(it.preview(), '\n'))
 		return err
 	})
+	if err == nil && !o.OnlyReads && s.hasRemarks {
+		err = s.rehearseNotes(ctx, p)
+	}
 	_, incomplete := p.finish()
 	return cmp.Or(err, incomplete)
 }

@@ -270,6 +270,7 @@ func (s *sender) plan(inquiries []*inquiry, later *laterLines) (fresh [][]*item,
 		}
 		claimed[key] = in.item
 		later.noteSent(in)
+		s.noteStance(in)
 		if s.used[in.to] = true; in.to != s.router.own(in.item) && in.apart == nil {
 			strays[stray{in.senderKey(), s.router.cloudlets[in.to].ID}] = true
 		}
@@ -323,8 +324,7 @@ func (s *sender) skips(in *inquiry) bool {
 		return true
 	}
 	if in.hasNewNotes() && s.noteUndoesAllClear(in) {
-		s.progress.caution(in.At, "the call has gained a note, which would undo its sender's later all-clear: "+
-			"move the note to the call's row on the board, or add a new row if they are in danger again")
+		s.progress.caution(in.At, undoesAllClear)
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	} else if in.hasNewNotes() && in.canAddNotes() {
@@ -332,8 +332,7 @@ func (s *sender) skips(in *inquiry) bool {
 		s.progress.caution(in.At, "the call has gained a note since it was imported, so it is saved as a correction of that report")
 		return false
 	} else if in.hasNewNotes() {
-		s.progress.caution(in.At, "the call has gained a note since it was imported, but has no sender who could correct it: "+
-			"move the note to the call's row on the board, or add it to the row's text, which sends the row as a second call")
+		s.progress.caution(in.At, hasNoSender)
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	}

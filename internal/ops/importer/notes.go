@@ -20,10 +20,14 @@ func (it *item) notes() string {
 	return strings.Join(slices.DeleteFunc(strings.Split(it.Remarks, "; "), namesSheet), "; ")
 }
 
+func (it *item) mayAddNotes() bool {
+	return it.Remarks != "" && len(it.Cells) > 0 && !it.IsCorrection() && sense(&it.Report).Travels()
+}
+
 // askNoted asks whether the report that is a call's row has the row's notes.
 func (in *inquiry) askNoted() {
 	i := slices.IndexFunc(in.questions, (*question).found)
-	if i < 0 || in.Remarks == "" || len(in.Cells) == 0 || in.IsCorrection() || !sense(&in.Report).Travels() {
+	if i < 0 || !in.mayAddNotes() {
 		return
 	}
 	found := in.questions[i]
@@ -42,9 +46,31 @@ func (in *inquiry) canAddNotes() bool { return in.Reporter != "" && in.noted.Rep
 // noteUndoesAllClear reports whether a row's sender has since said that it is over, and no note says otherwise.
 // A correction would make the plea their newest word again.
 func (s *sender) noteUndoesAllClear(in *inquiry) bool {
-	pleads := func(words string) bool { return sense(&report.Report{Text: words}).Call }
-	return s.traces.cleared[senderAt{in.senderKey(), in.noted.to}] && !slices.ContainsFunc(report.WordsOfRemarks(in.notes()), pleads)
+	return s.traces.cleared[senderAt{in.senderKey(), in.noted.to}] && !in.hasNoteOfDanger()
 }
+
+func (it *item) hasNoteOfDanger() bool {
+	return slices.ContainsFunc(report.WordsOfRemarks(it.notes()), func(words string) bool { return isCall(&report.Report{Text: words}) })
+}
+
+// noteStance takes a row that is to be sent. Reading it takes time, which a file is spared unless a sender's later line may have a note.
+func (s *sender) noteStance(in *inquiry) {
+	isOnlyForPhotos := in.asked(in.to) != nil && in.asked(in.to).found() && !in.restores
+	if file := s.traces.source; !file.hasRemarks || !file.sendersRepeat || isOnlyForPhotos {
+		return
+	}
+	if isAllClear, isWord := in.clears(); isWord {
+		s.traces.cleared[senderAt{in.senderKey(), in.to}] = isAllClear
+	}
+}
+
+// These say why a call's new note is not sent.
+const (
+	undoesAllClear = "the call has gained a note, which would undo its sender's later all-clear: " +
+		"move the note to the call's row on the board, or add a new row if they are in danger again"
+	hasNoSender = "the call has gained a note since it was imported, but has no sender who could correct it: " +
+		"move the note to the call's row on the board, or add it to the row's text, which sends the row as a second call"
+)
 
 // addNotes makes a saved row a correction of itself.
 func (in *inquiry) addNotes() {

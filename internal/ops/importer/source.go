@@ -27,6 +27,7 @@ type source struct {
 	corrected map[string]bool
 	// twentyFourHours is true if a clock shows that the file counts them.
 	twentyFourHours bool
+	hasRemarks      bool
 	// rounded, unless nil, says where a spreadsheet has cut an id or a phone number short.
 	rounded error
 	// rowsOf counts each reporter's rows, and sendersRepeat is true if any has several.
@@ -116,6 +117,7 @@ func survey(ctx context.Context, f *reportfile.File, searches bool) (s *source, 
 			s.corrected[strings.Clone(cmp.Or(row.CorrectsID, strconv.FormatUint(row.Corrects, 10)))] = true
 		}
 		s.twentyFourHours = s.twentyFourHours || row.TwentyFourHours
+		s.hasRemarks = s.hasRemarks || row.Remarks != ""
 		s.trend.see(s.itemOf(row))
 		return nil
 	})

@@ -32,7 +32,7 @@ type traces struct {
 	// troubles holds each sender's reports of trouble, the newest last, and passed those that earlier rows of the file are.
 	troubles map[report.Key][]trouble
 	passed   map[receipt]bool
-	// cleared is true of a sender whose newest word on any trouble at a cloudlet is an all-clear.
+	// cleared is true of a sender whose newest word on any trouble at a cloudlet is an all-clear. It counts what the import has sent too.
 	cleared map[senderAt]bool
 	copies  copies
 }
@@ -89,6 +89,15 @@ func (t *traces) add(to int, found []report.Trace, end *report.SearchEnd) {
 	for key := range troubled {
 		slices.SortFunc(t.troubles[key], func(a, b trouble) int { return a.made.end().Compare(b.made.end()) })
 	}
+}
+
+// clears reports whether a row is an all-clear, if it is a word on a trouble at all.
+func (it *item) clears() (isAllClear, isWord bool) {
+	if it.Reporter == "" || it.Withdraws {
+		return false, false
+	}
+	stance := it.stance()
+	return stance == feature.Disputing, stance == feature.Disputing || stance == feature.Happening
 }
 
 func (t *traces) addHome(sender report.Key, to int) {
