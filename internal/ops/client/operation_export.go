@@ -73,11 +73,15 @@ func writeExported(path string, isDrill bool, write func(io.Writer) error) error
 	return nil
 }
 
-// exerciseLines marks each JSON object, which it gets in one piece. The API marks a drill's JSON only in a header.
+// exerciseLines marks each JSON object, which it gets in one piece. A real call is no exercise. The API marks a drill's JSON only in a header.
 type exerciseLines struct{ io.Writer }
 
 func (w exerciseLines) Write(object []byte) (int, error) {
-	_, err := fmt.Fprintf(w.Writer, `{"exercise":true,%s`, object[1:])
+	var row struct{ Real bool }
+	if err := json.Unmarshal(object, &row); err != nil {
+		return 0, err
+	}
+	_, err := fmt.Fprintf(w.Writer, `{"exercise":%t,%s`, !row.Real, object[1:])
 	return len(object), err
 }
 
