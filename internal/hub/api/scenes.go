@@ -277,11 +277,7 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	if found.Open {
 		shown.State = call.Open
 	}
-	if teams := teamsOf(found.Scene, reader); len(teams) > 1 {
-		shown.Owner, shown.Teams = teams[0], teams
-	} else if len(teams) == 1 {
-		shown.Owner = teams[0]
-	}
+	shown.setTeams(asSeenBy(reader, found.Teams))
 	for _, m := range members {
 		if shown.Calls = append(shown.Calls, m.ID); slices.Contains(found.Guests, m.Row) {
 			shown.Unplaced = append(shown.Unplaced, m.ID)
@@ -361,15 +357,25 @@ func titleOf(one *scene.Scene, anchor calls.Row) string {
 	return string(title)
 }
 
-func teamsOf(one *scene.Scene, reader access.Holder) []string {
+func (shown *shownScene) setTeams(teams []string) {
+	shown.Owner, shown.Teams = "", nil
+	if len(teams) > 0 {
+		shown.Owner = teams[0]
+	}
+	if len(teams) > 1 {
+		shown.Teams = teams
+	}
+}
+
+func asSeenBy(reader access.Holder, teams []string) []string {
 	if !reader.Role.Redacted() {
-		return one.Teams
+		return teams
 	}
-	teams := make([]string, len(one.Teams))
-	for i, team := range one.Teams {
-		teams[i] = redact.Owner(team)
+	seen := make([]string, len(teams))
+	for i, team := range teams {
+		seen[i] = redact.Owner(team)
 	}
-	return teams
+	return seen
 }
 
 // showNearby puts those with a team first, and then the nearest. A redacted reader gets none, since they would tell who shares a device.

@@ -1,6 +1,9 @@
 package api_test
 
 import (
+	"math/rand/v2"
+	"net/http"
+	"strings"
 	"testing"
 
 	"crest/internal/model/call"
@@ -19,6 +22,8 @@ func TestASceneIsPushedAgainWhenItsPlaceIsCorrected(t *testing.T) {
 		"a street without a number": {call.Where{Place: "Oak Avenue"}, call.Where{Place: "Birch Road"}, 1},
 		"a house's pin":             {house(here), house(here.Move(2000, 0)), 1},
 		"a rough pin":               {call.Where{At: here, PrecisionM: 300}, call.Where{At: here.Move(0, 2000), PrecisionM: 300}, 1},
+		"the next block":            {house(here), house(here.Move(250, 0)), 1},
+		"a rough pin's next street": {call.Where{At: here, PrecisionM: 300}, call.Where{At: here.Move(0, 400), PrecisionM: 300}, 1},
 		"a street in capitals":      {call.Where{Place: "Oak Avenue"}, call.Where{Place: "OAK AVENUE"}, 0},
 		"a house's pin that wavers": {house(here), house(here.Move(150, 0)), 0},
 	} {
@@ -30,5 +35,44 @@ func TestASceneIsPushedAgainWhenItsPlaceIsCorrected(t *testing.T) {
 		if again := d.look(); len(first) != 1 || len(again) != c.pushes {
 			t.Errorf("%s: it pushed %v, and then %v", name, first, again)
 		}
+	}
+}
+
+// However a house's pin wanders, the receiver's is within 200 m of it, and no shorter move is pushed.
+func TestAReceiversPinIsNeverFarFromTheScenes(t *testing.T) {
+	for seed := range uint64(6) {
+		d, dice := newDispatcher(newHub(t)), rand.New(rand.NewPCG(seed, 2))
+		at, told, last := geo.FromDegrees(29.3555, -89.9555), geo.Point{}, uint64(0)
+		for seq := range uint64(20) {
+			at = at.Move(int64(dice.IntN(241)-120), int64(dice.IntN(241)-120))
+			plea := pleaAt(seq+1, "ana", 12)
+			plea.At, plea.PrecisionM, plea.Corrects, last = at, 20, last, plea.Key
+			d.Call("p0", plea)
+			isFar := told.Distance(at) > 200
+			if pushed := d.look(); len(pushed) > 0 != isFar {
+				t.Fatalf("seed %d: %d m from the pin that was told, it pushed %v", seed, told.Distance(at), pushed)
+			} else if isFar {
+				told = at
+			}
+		}
+	}
+}
+
+func TestAReopenedCallIsPushedThoughItsNeighbourHasATeam(t *testing.T) {
+	d := newDispatcher(newHub(t))
+	d.Call("p0", pleaAt(1, "ana", 10))
+	d.mustDecide(token, "S-p0-1", `"state": "acknowledged", "owner": "Boat 3"`)
+	d.mustDecide(token, "S-p0-1", `"state": "closed"`)
+	d.Call("p0", pleaAt(2, "ben", 10))
+	d.mustDecide(token, "S-p0-2", `"state": "acknowledged", "owner": "Boat 7"`)
+	d.Call("p0", pleaAt(3, "ana", 10))
+	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "Boat 7" || !strings.Contains(string(d.queue.Waiting[0].Data), `"former_teams":["Boat 3"]`) {
+		t.Fatalf("it pushed %v", pushed)
+	}
+	if reply := d.do(http.MethodPost, "/v1/calls/C-p0-2", `{"state": "closed"}`); reply.Code != http.StatusOK {
+		t.Fatal(reply.Body)
+	}
+	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "" {
+		t.Errorf("once that team has left too, it pushed %v", pushed)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"crest/internal/model/geo"
 )
 
 // Type is what a Push tells of.
@@ -34,6 +36,9 @@ type Item struct {
 	Returned []string
 	// Urgency is a scene's.
 	Urgency int
+	// Pin is a scene's position, unless WaverM is 0. It is new once that is further from the one that was told.
+	Pin    geo.Point
+	WaverM int64
 	// Describe gives its data, or nil if it has just changed. That takes time, and few items are new.
 	Describe func() json.RawMessage
 }

@@ -50,6 +50,7 @@ type Watch struct {
 
 // Look returns the change that the news calls for. It also reports whether a later look at the same news could find more to do.
 func (w *Watch) Look(q Queue, news News, now time.Time) (c Change, isUnsettled bool) {
+	news.Items = q.pinned(news.Items)
 	isSo := make(map[string]bool, len(news.Items))
 	for _, item := range news.Items {
 		for _, key := range item.Keys {

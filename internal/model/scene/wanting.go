@@ -6,21 +6,35 @@ import (
 	"crest/internal/model/geo"
 )
 
-// WantsTeam reports whether nobody has it. A team that had a call before its closing has left, unless a commander has since seen that it is open again.
-func (s *Scene) WantsTeam() bool {
-	return !slices.ContainsFunc(s.Members, func(m *Member) bool {
-		teamHasLeft := m.Return.Reopened && m.Open && m.Unread
-		return m.Owner != "" && !teamHasLeft
+// teamHasLeft holds from a closed call's return until a commander has seen that it is open again.
+func (m *Member) teamHasLeft() bool { return m.Return.Reopened && m.Open && m.Unread }
+
+// PresentTeams are those of its Teams that own a call which they have not left.
+func (s *Scene) PresentTeams() []string {
+	return slices.DeleteFunc(slices.Clone(s.Teams), func(team string) bool {
+		return !slices.ContainsFunc(s.Members, func(m *Member) bool { return SameTeam(m.Owner, team) && !m.teamHasLeft() })
 	})
 }
 
-// Destination is where a team would be sent for a call. It stays the same while a position wavers.
+// Wanting returns the calls that want a team: all if none is present, and else those that have come back after a closing.
+func (s *Scene) Wanting() (_ []*Member, hasTeam bool) {
+	if !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Owner != "" && !m.teamHasLeft() }) {
+		return s.Members, false
+	}
+	var reopened []*Member
+	for _, m := range s.Members {
+		if m.teamHasLeft() {
+			reopened = append(reopened, m)
+		}
+	}
+	return reopened, true
+}
+
+// Destination is what a call says of where a team would be sent.
 type Destination struct {
 	House, Building uint64
 	Street, Rest    uint32
 	Qualifiers      [3]uint32
-	// Block is the square that has its own position. That is about 100 m high if a crew has only an exact pin to go by, and else 1 km.
-	Block geo.Point
 }
 
 // DestinationOf gives a member that does not say where it is the scene's own. It is zero if no member says.
@@ -28,13 +42,18 @@ func (s *Scene) DestinationOf(m *Member) Destination {
 	if !m.saysWhere() {
 		m = s.Anchor()
 	}
-	to := Destination{House: m.House, Building: m.Building, Street: m.Street, Rest: m.Rest, Qualifiers: m.Qualifiers}
-	const blockUnits = cellUnits / 10
-	switch {
-	case m.House == 0 && m.Building == 0 && m.isExact():
-		to.Block = geo.Point{Lat: m.At.Lat / blockUnits, Lon: m.At.Lon / blockUnits}
-	case m.ErrorM > 0:
-		to.Block = geo.Point{Lat: m.At.Lat / cellUnits, Lon: m.At.Lon / cellUnits}
+	return Destination{House: m.House, Building: m.Building, Street: m.Street, Rest: m.Rest, Qualifiers: m.Qualifiers}
+}
+
+// Pin returns its position, and how far that may waver while a crew would still find the place. waverM is 0 if it has no position of its own.
+func (s *Scene) Pin() (_ geo.Point, waverM int64) {
+	const withAnAddressM, aloneM = 200, 100
+	switch m := s.Anchor(); {
+	case m.ErrorM == 0:
+		return geo.Point{}, 0
+	case m.Key() != 0:
+		return m.At, max(int64(m.ErrorM), withAnAddressM)
+	default:
+		return m.At, max(int64(m.ErrorM), aloneM)
 	}
-	return to
 }
