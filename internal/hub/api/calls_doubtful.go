@@ -26,22 +26,45 @@ func textsWait(r *http.Request) (time.Duration, error) {
 
 // fetchDoubtful gets the texts for a page of doubtful messages. The page is served in any case, and counts those that it lacks.
 func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
-	if q.Kind != call.DoubtfulKind || !slices.Contains(q.States, call.Open) || len(s.Calls.Unfetched().At) == 0 {
+	if !s.mayLackTexts(q) {
 		return
 	}
 	if q.since != nil { // whoever follows the changes gets those of the first page
 		q.After = ""
 	}
+	ctx, cancel := context.WithTimeout(ctx, q.wait)
+	defer cancel()
+	if err := s.Calls.FetchDoubtful(ctx, q.Query, s.reachable()); err != nil {
+		slog.Warn("cannot ask for the texts of doubtful messages", "error", err)
+	}
+}
+
+// fetchAllDoubtful gets the texts for a file, which has no counts. It fails while some are on their way.
+func (s *server) fetchAllDoubtful(ctx context.Context, q callsQuery) error {
+	if !s.mayLackTexts(q) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, q.wait)
+	defer cancel()
+	isLate, err := s.Calls.FetchAllDoubtful(ctx, q.Query, s.reachable())
+	if err != nil { // An ended operation can ask for none.
+		slog.Warn("cannot ask for the texts of doubtful messages", "error", err)
+	} else if isLate {
+		return fail(http.StatusServiceUnavailable, "some possible pleas are still on their way from their cloudlets; try again, or give a longer wait, up to %d", longestWaitS)
+	}
+	return nil
+}
+
+func (s *server) mayLackTexts(q callsQuery) bool {
+	return q.Kind == call.DoubtfulKind && slices.Contains(q.States, call.Open) && len(s.Calls.Unfetched().At) > 0
+}
+
+func (s *server) reachable() func(producer string) bool {
 	away := s.retiredCloudlets()
 	for _, id := range s.silences().Unlinked {
 		away[id] = true
 	}
-	isReachable := func(producer string) bool { return !away[producer] }
-	ctx, cancel := context.WithTimeout(ctx, q.wait)
-	defer cancel()
-	if err := s.Calls.FetchDoubtful(ctx, q.Query, isReachable); err != nil {
-		slog.Warn("cannot ask for the texts of doubtful messages", "error", err)
-	}
+	return func(producer string) bool { return !away[producer] }
 }
 
 // countUnfetched adds the doubtful messages that are still at the cloudlets of some districts.

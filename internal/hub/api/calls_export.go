@@ -65,31 +65,48 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		if err != nil {
 			return err
 		}
-		if err := s.keepScenes(r, &q); err != nil {
+		q.Limit = mostCalls
+		if q.since != nil {
+			s.fetchDoubtful(r.Context(), q)
+		} else if err := s.fetchAllDoubtful(r.Context(), q); err != nil {
 			return err
 		}
-		q.Limit = mostCalls
-		s.fetchDoubtful(r.Context(), q)
+		s.setExportVersion(w, q) // before the scenes are chosen, so that the next `since` has whatever changes meanwhile
+		queries, err := s.keepScenes(r, q)
+		if err != nil {
+			return err
+		}
 		f := format()
-		if f.closedWithin > 0 && q.since == nil && !slices.Contains(q.States, call.Closed) {
+		if f.closedWithin > 0 && q.since == nil && !slices.Contains(q.States, call.Closed) { // A closed call is in no scene.
 			if _, err := s.inTurn(r, func() (*body, error) { return newBody(nil), s.beginWithClosed(r, &f, q) }); err != nil {
 				return err
 			}
 		}
-		return s.export(w, r, f, q)
+		return s.export(w, r, f, queries...)
 	}
 }
 
+func (s *server) setExportVersion(w http.ResponseWriter, q callsQuery) {
+	counts, _ := s.Calls.Counts()
+	w.Header().Set("Crest-Calls-Version", strconv.FormatUint(q.era.versionOf(counts), 10))
+}
+
 // keepScenes narrows a query to the calls of the scenes that /v1/scenes gives for the same `show` and `owner`.
-func (s *server) keepScenes(r *http.Request, q *callsQuery) error {
+// A call may come or go because another at its place has changed, so further queries add those to a `since`.
+func (s *server) keepScenes(r *http.Request, q callsQuery) ([]callsQuery, error) {
 	chosen, err := scenesChosenBy(r)
 	if err != nil || chosen.Show == calls.AllScenes && chosen.Team == "" {
-		return err
+		return []callsQuery{q}, err
 	}
-	ids, err := s.Calls.CallsOfScenes(chosen)
+	ids, regrouped, err := s.Calls.CallsOfScenes(chosen, q.since)
 	also := q.Also
 	q.Also = func(row *calls.Row) bool { return ids[row.ID] && (also == nil || also(row)) }
-	return err
+	queries := []callsQuery{q}
+	for q.regrouped = range slices.Chunk(regrouped, mostCalls) {
+		q.After = ""
+		queries = append(queries, q)
+	}
+	return queries, err
 }
 
 // beginWithClosed adds to a format's head the query's rows that were lately closed.
@@ -108,8 +125,11 @@ func (s *server) beginWithClosed(r *http.Request, f *callsFormat, q callsQuery) 
 
 // export writes the rows of each query in turn.
 func (s *server) export(w http.ResponseWriter, r *http.Request, f callsFormat, queries ...callsQuery) error {
-	counts, _ := s.Calls.Counts()
-	w.Header().Set("Crest-Calls-Version", strconv.FormatUint(queries[0].era.versionOf(counts), 10))
+	if slices.ContainsFunc(queries, s.mayLackTexts) {
+		var counts callCounts
+		s.countUnfetched(&counts, queries[0].Districts)
+		w.Header().Set("Crest-Unfetched", strconv.Itoa(counts.Unfetched))
+	}
 	var out bytes.Buffer
 	if r.URL.Query().Has("download") {
 		w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)

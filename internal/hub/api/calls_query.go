@@ -26,6 +26,8 @@ type callsQuery struct {
 	calls.Query
 	// since, unless nil, asks only for what has changed after that version.
 	since *uint64
+	// regrouped, unless nil, asks instead for those of some rows that have not changed.
+	regrouped []uint64
 	// closedAfter, unless zero, asks only for the rows that have been closed since then.
 	closedAfter time.Time
 	era         era
@@ -146,6 +148,8 @@ func (s *server) keepEvent(q *calls.Query, name string) error {
 // findCalls returns a page of rows as a request's holder may see them.
 func (s *server) findCalls(r *http.Request, q callsQuery) (found calls.Changes, err error) {
 	switch {
+	case q.regrouped != nil:
+		found, err = s.Calls.UnchangedSince(*q.since, q.regrouped, q.Query)
 	case q.since != nil:
 		found, err = s.Calls.Since(*q.since, q.Query)
 	case !q.closedAfter.IsZero():

@@ -38,6 +38,7 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 		return timelineOfCall(row, s.returnsOf(row))
 	})
 	f.head += string(incidents.text())
+	s.setExportVersion(w, all)
 	return s.export(w, r, f, unread, doubtful, all)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -334,18 +335,42 @@ func (r *Register) FetchDoubtful(ctx context.Context, q Query, isReachable func(
 	for {
 		var coming, wanted []uint64
 		err := r.view(func(x index) (err error) { coming, wanted, err = x.lackedBy(q, isReachable); return err })
-		if err == nil && len(wanted) > 0 {
-			_, err = r.journal.AddCalls(&call.Entry{At: q.Now.UTC(), Wanted: wanted})
-		}
-		if coming = append(coming, wanted...); err != nil || len(coming) == 0 {
+		if err != nil || len(coming)+len(wanted) == 0 {
 			return err
 		}
-		for !r.haveCome(coming) {
-			if !sleep.For(ctx, 20*time.Millisecond) {
-				return nil
-			}
+		if haveCome, err := r.fetchTexts(ctx, coming, wanted, q.Now); !haveCome {
+			return err
 		}
 	}
+}
+
+// FetchAllDoubtful is FetchDoubtful for all pages, but not for the messages that are counted meanwhile. It reports whether ctx has ended first.
+func (r *Register) FetchAllDoubtful(ctx context.Context, q Query, isReachable func(producer string) bool) (isLate bool, _ error) {
+	const mostAtOnce = 1000
+	var coming, waiting []uint64
+	err := r.view(func(x index) error { coming, waiting = x.lackedStubs(q, isReachable, 0, math.MaxInt); return nil })
+	for err == nil && !isLate && len(coming)+len(waiting) > 0 {
+		var haveCome bool
+		wanted := waiting[:min(len(waiting), mostAtOnce)]
+		haveCome, err = r.fetchTexts(ctx, coming, wanted, q.Now)
+		coming, waiting, isLate = nil, waiting[len(wanted):], !haveCome && err == nil
+	}
+	return isLate, err
+}
+
+// fetchTexts asks for the wanted messages, and waits for them and for the coming ones.
+func (r *Register) fetchTexts(ctx context.Context, coming, wanted []uint64, now time.Time) (haveCome bool, _ error) {
+	if len(wanted) > 0 {
+		if _, err := r.journal.AddCalls(&call.Entry{At: now.UTC(), Wanted: wanted}); err != nil {
+			return false, err
+		}
+	}
+	for all := slices.Concat(coming, wanted); !r.haveCome(all); {
+		if !sleep.For(ctx, 20*time.Millisecond) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // lackedBy returns the keys of the likeliest stubs that would come before the row that follows a page: those that are on
@@ -360,6 +385,12 @@ func (x index) lackedBy(q Query, isReachable func(producer string) bool) (coming
 	if len(rows) == q.Limit {
 		least, most = rows[len(rows)-1].PleaChance, q.Limit
 	}
+	coming, waiting = x.lackedStubs(q, isReachable, least, most)
+	return coming, waiting, nil
+}
+
+// lackedStubs returns the likeliest of those whose chance is above least.
+func (x index) lackedStubs(q Query, isReachable func(producer string) bool, least uint8, most int) (coming, waiting []uint64) {
 	where := Query{Box: q.Box, Site: q.Site, Districts: q.Districts, Rules: q.Rules}
 	belongs := func(st *stub) bool {
 		return st.PleaChance > least && where.keeps(&listing{Producer: st.Producer}) && isReachable(st.Producer)
@@ -376,7 +407,7 @@ func (x index) lackedBy(q Query, isReachable func(producer string) bool) (coming
 			waiting = append(waiting, call.KeyOf(st.Origin))
 		}
 	}
-	return coming, waiting, nil
+	return coming, waiting
 }
 
 // stubsIn goes through the first mostScanned stubs of a table.

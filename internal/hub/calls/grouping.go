@@ -20,7 +20,7 @@ import (
 	"crest/internal/step/feature"
 )
 
-// mostGrouped bounds the memory of the scenes at about 150 MB. Beyond it, the least urgent rows that nobody has are only in the list of calls.
+// mostGrouped bounds the memory of the scenes at about 150 MB. Beyond it, the least urgent rows of scenes that nobody has are only in the list of calls.
 // It is a variable for the tests.
 var mostGrouped = 200_000
 
@@ -48,6 +48,7 @@ type grouping struct {
 	set   *scene.Set
 	// isPartial means that it has left out rows, since they were too many.
 	isPartial bool
+	left      leftOut
 	// order has every scene, by its rank at orderedAt.
 	order     []ranked
 	orderedAt time.Time
@@ -60,9 +61,11 @@ type ranked struct {
 	scene.Rank
 	*scene.Scene
 	district home
-	calls    int32
-	hasTeam  bool
-	hasNews  bool
+	// madeAt is no less than the Counts.Version of its last change.
+	madeAt  uint64
+	calls   int32
+	hasTeam bool
+	hasNews bool
 }
 
 // home is a district, or zero for a scene that may be anywhere.
@@ -128,8 +131,12 @@ func (r *Register) group(x index, use func(*grouping) error) error {
 		g.readChanges(x, known)
 		g.version.Store(at.Version)
 	}
+	g.regroupWithTeamsWhole(x, known)
+	if g.set.Len() > mostGrouped+mostGrouped/8 {
+		g.dropLeastUrgent()
+		g.regroupWithTeamsWhole(x, known)
+	}
 	g.homes = known
-	g.regroup()
 	return use(g)
 }
 
@@ -147,15 +154,23 @@ func (x index) listed(yield func(*listing) bool) {
 
 func (g *grouping) readAll(x index, h *homes, mustStop func() bool) error {
 	const betweenChecks = 2000
-	g.set, g.order, g.tallies, g.isPartial = scene.NewSet(), nil, nil, false
+	g.set, g.order, g.tallies, g.left = scene.NewSet(), nil, nil, leftOut{}
 	var rows []uint64
 	for l := range x.listed {
-		if mayHaveOwner := func() bool { return len(x.row(l.Row).Decisions) > 0 }; len(rows) < mostGrouped || mayHaveOwner() {
-			rows = append(rows, l.Row)
-		} else if g.isPartial = true; mustStop() {
-			return ErrBehind
+		rows = append(rows, l.Row)
+	}
+	all := len(rows)
+	if all > mostGrouped {
+		beyond := slices.Sorted(slices.Values(rows[mostGrouped:]))
+		rows = rows[:mostGrouped]
+		for some := range slices.Chunk(beyond, betweenChecks) {
+			if mustStop() {
+				return ErrBehind
+			}
+			rows = append(rows, g.left.addUndecided(x, some)...)
 		}
 	}
+	g.isPartial = len(rows) < all
 	slices.Sort(rows) // which is the order of the store
 	for some := range slices.Chunk(rows, betweenChecks) {
 		if mustStop() {
@@ -205,27 +220,15 @@ func (g *grouping) readChanges(x index, h *homes) {
 		changed[cmp.Or(l.Row, l.Former)] = true
 	}
 	g.read(x, slices.Collect(maps.Keys(changed)), h)
-	if g.set.Len() > mostGrouped+mostGrouped/8 {
-		g.dropLeastUrgent()
-	}
-}
-
-func (g *grouping) dropLeastUrgent() {
-	unowned := slices.DeleteFunc(g.set.Members(), func(m *scene.Member) bool { return m.Owner != "" })
-	slices.SortFunc(unowned, func(a, b *scene.Member) int { return b.RankAt(g.orderedAt).Compare(a.RankAt(g.orderedAt)) })
-	for _, m := range unowned[:min(len(unowned), g.set.Len()-mostGrouped)] {
-		g.set.Put(m.Row, nil)
-	}
-	g.isPartial = true
 }
 
 func compareRanks(a, b ranked) int { return a.Compare(b.Rank) }
 
-// regroup merges the scenes that have changed into the order.
-func (g *grouping) regroup() {
+// regroup merges the scenes that have changed into the order, and returns them.
+func (g *grouping) regroup() []*scene.Scene {
 	ended, made := g.set.Regroup()
 	if len(ended)+len(made) == 0 {
-		return
+		return nil
 	}
 	for _, s := range ended {
 		i, _ := slices.BinarySearchFunc(g.order, ranked{Rank: s.RankAt(g.orderedAt)}, compareRanks)
@@ -233,7 +236,7 @@ func (g *grouping) regroup() {
 	}
 	fresh := make([]ranked, len(made))
 	for i, s := range made {
-		fresh[i] = ranked{Rank: s.RankAt(g.orderedAt), Scene: s, calls: int32(len(s.Members)), hasTeam: len(s.Teams) > 0, hasNews: s.News}
+		fresh[i] = ranked{Rank: s.RankAt(g.orderedAt), Scene: s, madeAt: g.version.Load(), calls: int32(len(s.Members)), hasTeam: len(s.Teams) > 0, hasNews: s.News}
 		if !s.Anchor().Anywhere {
 			fresh[i].district = unique.Make(s.Anchor().District)
 		}
@@ -248,6 +251,7 @@ func (g *grouping) regroup() {
 		g.order[at+i], kept = s, at
 	}
 	g.tallies = nil
+	return made
 }
 
 // orderAt returns the scenes by their ranks at a time. It keeps that order unless it is for a later page.

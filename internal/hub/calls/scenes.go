@@ -101,7 +101,7 @@ type ScenePage struct {
 	// Counts are of the query's districts, and ByDistrict has each one's. Those leave out the scenes that may be anywhere.
 	Counts     SceneCounts
 	ByDistrict map[string]SceneCounts
-	// Partial means that some rows that are not closed are in no scene.
+	// Partial means that it may lack rows that are not closed.
 	Partial bool
 }
 
@@ -153,7 +153,7 @@ func (r *Register) Scenes(q SceneQuery) (page ScenePage, _ error) {
 	}
 	err = r.view(func(x index) error {
 		return r.withScenes(x, func(g *grouping) error {
-			page = ScenePage{Now: b.began, Partial: x.storedHead().Counts.Partial || g.isPartial}
+			page = ScenePage{Now: b.began, Partial: x.storedHead().Counts.Partial || g.isPartial && q.Team == ""}
 			order, keeps := g.orderAt(b.began, q.After != ""), q.keeper()
 			order = q.Show.arrange(order)
 			first, _ := slices.BinarySearchFunc(order, ranked{Rank: b.from}, compareRanks)

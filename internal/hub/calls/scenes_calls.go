@@ -1,11 +1,13 @@
 package calls
 
 // CallsOfScenes returns the IDs of the rows in all the scenes that a query chooses, on whichever page.
-func (r *Register) CallsOfScenes(q SceneQuery) (ids map[string]bool, _ error) {
+// Unless since is nil, regrouped has the rows of every scene that may have changed after that Counts.Version.
+func (r *Register) CallsOfScenes(q SceneQuery, since *uint64) (ids map[string]bool, regrouped []uint64, _ error) {
 	keeps := q.keeper()
 	err := r.view(func(x index) error {
 		return r.withScenes(x, func(g *grouping) error {
-			if ids = map[string]bool{}; g.isPartial { // a file has no way to say so
+			ids, regrouped = map[string]bool{}, nil
+			if g.isPartial && q.Team == "" && (q.Show == AllScenes || q.Show == Unowned) { // a file has no way to say so
 				return ErrBehind
 			}
 			for _, s := range q.Show.arrange(g.order) {
@@ -15,8 +17,22 @@ func (r *Register) CallsOfScenes(q SceneQuery) (ids map[string]bool, _ error) {
 					}
 				}
 			}
+			if since != nil {
+				regrouped = g.regroupedAfter(*since)
+			}
 			return nil
 		})
 	})
-	return ids, err
+	return ids, regrouped, err
+}
+
+func (g *grouping) regroupedAfter(version uint64) (rows []uint64) {
+	for i := range g.order {
+		if s := &g.order[i]; s.madeAt > version {
+			for _, m := range s.Members {
+				rows = append(rows, m.Row)
+			}
+		}
+	}
+	return rows
 }

@@ -89,13 +89,32 @@ func (x index) since(version uint64, q *Query) Changes {
 		} else if isLast := r != nil && r.Changed == changed; !isLast {
 			continue
 		}
-		if r != nil && x.fits(q, r) {
-			if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
-				page.Rows = append(page.Rows, shown)
-				continue
-			}
-		}
-		page.Gone = append(page.Gone, l.ID)
+		x.addChange(&page, q, r, l.ID)
 	}
 	return page
+}
+
+// addChange takes a row that may be nil.
+func (x index) addChange(page *Changes, q *Query, r *row, id string) {
+	if r != nil && x.fits(q, r) {
+		if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
+			page.Rows = append(page.Rows, shown)
+			return
+		}
+	}
+	page.Gone = append(page.Gone, id)
+}
+
+// UnchangedSince gives as changes those of some rows that Since leaves out.
+func (r *Register) UnchangedSince(version uint64, rows []uint64, q Query) (page Changes, _ error) {
+	err := r.view(func(x index) error {
+		page = Changes{}
+		for _, number := range rows {
+			if found := x.row(number); found != nil && found.Changed <= version {
+				x.addChange(&page, &q, found, found.ID)
+			}
+		}
+		return nil
+	})
+	return page, err
 }
