@@ -277,7 +277,11 @@ func (s *server) showScene(found calls.FoundScene, reader access.Holder, now tim
 	if found.Open {
 		shown.State = call.Open
 	}
-	shown.setTeams(asSeenBy(reader, found.Teams))
+	if teams := teamsOf(found.Scene, reader); len(teams) > 1 {
+		shown.Owner, shown.Teams = teams[0], teams
+	} else if len(teams) == 1 {
+		shown.Owner = teams[0]
+	}
 	for _, m := range members {
 		if shown.Calls = append(shown.Calls, m.ID); slices.Contains(found.Guests, m.Row) {
 			shown.Unplaced = append(shown.Unplaced, m.ID)
@@ -357,25 +361,15 @@ func titleOf(one *scene.Scene, anchor calls.Row) string {
 	return string(title)
 }
 
-func (shown *shownScene) setTeams(teams []string) {
-	shown.Owner, shown.Teams = "", nil
-	if len(teams) > 0 {
-		shown.Owner = teams[0]
-	}
-	if len(teams) > 1 {
-		shown.Teams = teams
-	}
-}
-
-func asSeenBy(reader access.Holder, teams []string) []string {
+func teamsOf(one *scene.Scene, reader access.Holder) []string {
 	if !reader.Role.Redacted() {
-		return teams
+		return one.Teams
 	}
-	seen := make([]string, len(teams))
-	for i, team := range teams {
-		seen[i] = redact.Owner(team)
+	teams := make([]string, len(one.Teams))
+	for i, team := range one.Teams {
+		teams[i] = redact.Owner(team)
 	}
-	return seen
+	return teams
 }
 
 // showNearby puts those with a team first, and then the nearest. A redacted reader gets none, since they would tell who shares a device.

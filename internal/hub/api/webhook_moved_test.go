@@ -2,8 +2,6 @@ package api_test
 
 import (
 	"math/rand/v2"
-	"net/http"
-	"strings"
 	"testing"
 
 	"crest/internal/model/call"
@@ -55,24 +53,5 @@ func TestAReceiversPinIsNeverFarFromTheScenes(t *testing.T) {
 				told = at
 			}
 		}
-	}
-}
-
-func TestAReopenedCallIsPushedThoughItsNeighbourHasATeam(t *testing.T) {
-	d := newDispatcher(newHub(t))
-	d.Call("p0", pleaAt(1, "ana", 10))
-	d.mustDecide(token, "S-p0-1", `"state": "acknowledged", "owner": "Boat 3"`)
-	d.mustDecide(token, "S-p0-1", `"state": "closed"`)
-	d.Call("p0", pleaAt(2, "ben", 10))
-	d.mustDecide(token, "S-p0-2", `"state": "acknowledged", "owner": "Boat 7"`)
-	d.Call("p0", pleaAt(3, "ana", 10))
-	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "Boat 7" || !strings.Contains(string(d.queue.Waiting[0].Data), `"former_teams":["Boat 3"]`) {
-		t.Fatalf("it pushed %v", pushed)
-	}
-	if reply := d.do(http.MethodPost, "/v1/calls/C-p0-2", `{"state": "closed"}`); reply.Code != http.StatusOK {
-		t.Fatal(reply.Body)
-	}
-	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "" {
-		t.Errorf("once that team has left too, it pushed %v", pushed)
 	}
 }

@@ -67,9 +67,8 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 		item := push.Item{Type: push.GraveScene, Urgency: one.RankAt(wanting.Now).Urgency}
 		item.Describe = func() json.RawMessage { return s.describeScene(one, reader, wanting.Now) }
 		item.Pin, item.WaverM = one.Pin()
-		members, hasTeam := one.Wanting()
-		for _, m := range members {
-			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m), hasTeam, wanting.Real[m.Row]))
+		for _, m := range one.Members {
+			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m), wanting.Real[m.Row]))
 			item.Keys = append(item.Keys, key)
 			if m.Return.After != 0 || wanting.Real[m.Row] {
 				item.Returned = append(item.Returned, key)
@@ -80,13 +79,10 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 	return news
 }
 
-// standingOf changes when a call comes back, when a team would be sent elsewhere for it, when the last team leaves its scene, or when it turns out to be no part of a drill.
+// standingOf changes when a call comes back, when a team would be sent elsewhere for it, or when it turns out to be no part of a drill.
 // The ledger keeps it, so it must be the same in every release.
-func standingOf(m *scene.Member, to scene.Destination, sceneHasTeam, isRealInADrill bool) uint64 {
+func standingOf(m *scene.Member, to scene.Destination, isRealInADrill bool) uint64 {
 	text := make([]byte, 0, 72)
-	if sceneHasTeam {
-		text = append(text, "team"...)
-	}
 	if isRealInADrill {
 		text = append(text, "real"...)
 	}
@@ -107,13 +103,11 @@ func (s *server) describeScene(one *scene.Scene, reader access.Holder, now time.
 		}
 		shown, err := s.showScene(found, reader, now, 0)
 		if shown != nil && err == nil {
-			present := one.PresentTeams() // A program must not take a team that has left for one that is on its way.
-			former := slices.DeleteFunc(slices.Clone(one.Teams), func(team string) bool { return slices.Contains(present, team) })
-			shown.setTeams(asSeenBy(reader, present))
+			shown.Owner, shown.Teams = "", nil // A program must not take a team that has left for one that is on its way.
 			data = pushData(struct {
 				*shownScene
 				FormerTeams []string `json:"former_teams,omitempty"`
-			}{shown, asSeenBy(reader, former)})
+			}{shown, teamsOf(one, reader)})
 		}
 		return err
 	})

@@ -110,12 +110,9 @@ func TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack(t *testing.T) {
 				t.Fatalf("seed %d: a second look pushed %v", seed, again)
 			}
 			for _, one := range decode[scenePage](t, d.get("/v1/scenes?households=99")).Scenes {
-				hasTeam := slices.ContainsFunc(one.Households, func(row calls.Row) bool { return row.Owner != "" && !closed[row.ID] })
-				wantsTeam, since := false, 0
+				wantsTeam, since := true, 0
 				for _, row := range one.Households {
-					if isReopened := closed[row.ID]; isReopened || !hasTeam {
-						wantsTeam, since = true, max(since, leftAt[row.ID])
-					}
+					wantsTeam, since = wantsTeam && (row.Owner == "" || closed[row.ID]), max(since, leftAt[row.ID])
 				}
 				tellsOfIt := func(p told) bool {
 					return p.step >= since && p.Title == one.Title && slices.ContainsFunc(p.Calls, func(id string) bool { return slices.Contains(one.Calls, id) })

@@ -29,7 +29,7 @@ func (r *Register) Wanting(ctx context.Context, districts access.Districts, urge
 			found = Wanting{Now: now.Truncate(waitStep), Partial: g.isPartial}
 			order := g.orderAt(found.Now, false)
 			for i := 0; i < len(order) && !order[i].Last && order[i].Urgency >= urgency; i++ {
-				if s := &order[i]; keeps(s) && s.wantsTeam() {
+				if s := &order[i]; keeps(s) && (!s.hasTeam || s.WantsTeam()) {
 					found.Scenes = append(found.Scenes, s.Scene)
 				}
 			}
@@ -41,14 +41,6 @@ func (r *Register) Wanting(ctx context.Context, districts access.Districts, urge
 		return err
 	})
 	return found, err
-}
-
-func (s *ranked) wantsTeam() bool {
-	if !s.hasNews { // A call that has come back is news to any team.
-		return !s.hasTeam
-	}
-	wanting, _ := s.Wanting()
-	return len(wanting) > 0
 }
 
 func (r *reader) realRowsOf(scenes []*scene.Scene) map[uint64]bool {

@@ -6,28 +6,12 @@ import (
 	"crest/internal/model/geo"
 )
 
-// teamHasLeft holds from a closed call's return until a commander has seen that it is open again.
-func (m *Member) teamHasLeft() bool { return m.Return.Reopened && m.Open && m.Unread }
-
-// PresentTeams are those of its Teams that own a call which they have not left.
-func (s *Scene) PresentTeams() []string {
-	return slices.DeleteFunc(slices.Clone(s.Teams), func(team string) bool {
-		return !slices.ContainsFunc(s.Members, func(m *Member) bool { return SameTeam(m.Owner, team) && !m.teamHasLeft() })
+// WantsTeam reports whether nobody has it. A team that had a call before its closing has left, unless a commander has since seen that it is open again.
+func (s *Scene) WantsTeam() bool {
+	return !slices.ContainsFunc(s.Members, func(m *Member) bool {
+		teamHasLeft := m.Return.Reopened && m.Open && m.Unread
+		return m.Owner != "" && !teamHasLeft
 	})
-}
-
-// Wanting returns the calls that want a team: all if none is present, and else those that have come back after a closing.
-func (s *Scene) Wanting() (_ []*Member, hasTeam bool) {
-	if !slices.ContainsFunc(s.Members, func(m *Member) bool { return m.Owner != "" && !m.teamHasLeft() }) {
-		return s.Members, false
-	}
-	var reopened []*Member
-	for _, m := range s.Members {
-		if m.teamHasLeft() {
-			reopened = append(reopened, m)
-		}
-	}
-	return reopened, true
 }
 
 // Destination is what a call says of where a team would be sent.
