@@ -17,7 +17,7 @@
             urgency: {type: integer, description: That scene's.}
         districts: {type: object, additionalProperties: *sceneCounts}
         next: {type: string, description: There if more follow.}
-        partial: {type: boolean, description: "There while the node is still sorting its calls, or if it has left out the least urgent of over 200,000."}
+        partial: {type: boolean, description: "There while the node is still sorting its calls, or if it has left out the least urgent of over 200,000. It leaves out none of a scene with a team."}
         crew:
           type: object
           description: Only for a crew, which cannot read the status.
