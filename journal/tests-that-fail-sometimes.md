@@ -172,3 +172,16 @@ The same mistakes were sought in every test, by listing each POST inside a wait 
 **The two tests of cloudlets on TCP** took any new leader for a handover. They now read the hubs' logs, and fail at any handover to the wrong hub, even one that is over before they look. A wrong leader without a handover fails them too, unless some hub's `/healthz` was silent for 0.7 s, which only a stopped process or a starved machine brings. Eight runs passed through 67 pauses of 0.3 to 1.6 s.
 
 **The purged drill** was the product's fault. With each node paused about every 12 s, one run of 66 with three hubs left the drill's event in every hub's running ledger, and in one hub's outbox. By the files, that hub had ranked by itself during the election at a switch, and had sent the event home.
+That cause is inferred: no failed folder was caught. Once such a hub no longer ranked a cloudlet that is still in the drill, 65 paused runs passed. At the earlier rate, over a third of such series would pass anyway.
+
+## Whole packages, with pauses
+
+Each node was paused for 0.3 to 1.6 s about twice a minute, at a load of 90 to 170.
+
+| Package | Pauses | Failed |
+|---|---|---|
+| `test/hubs` | 184 | None |
+| `test/outage` | 391 | The two below. Five more could not build, because their source was changed meanwhile, and passed afterwards |
+
+- **`TestFromADrillToAStorm`** then failed in two of three runs with three hubs and no pauses. Its actor's correction says "this is real", which had just begun to fetch that sender's call from the drill. The test wanted one call in that row, and so passed only if it looked first. It now waits for both, also after the restore. A model that did not write that change found it as strict, since each row's count is still exact, and it passed four times with one hub and with three.
+- **`TestSixtyFourCommandersAskAtOnce`** ran out of its client's 20 s at a load of 170, with a hub taking up to 19 s for an answer. It passed once at about 100. It is not changed.
