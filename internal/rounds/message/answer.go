@@ -24,7 +24,7 @@ import (
 //	if about the epoch's own cut: that cut, and the log's hash; if about the second learning cut: that cut
 //	if flagged: the doubts, each seq as its distance back from the cut; the censuses; the moves; the book
 //	the evidence, or the reply about sums
-//	after the packed part, the votes' devices, which are random and would spoil its compression
+//	after the packed part, a drafted reply's digest and the votes' devices, which are random and would spoil its compression
 type Codec struct {
 	Extractor *feature.Extractor
 	Site      *geo.Point

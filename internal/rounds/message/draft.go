@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/base/wire"
 	"crest/internal/rounds/bounds"
 	"crest/internal/step/guard"
@@ -12,7 +14,7 @@ import (
 
 // A draft is a reply about sums that is sent before its cut. The next reply to that question,
 // draft or answer, names the rows of it that have gone, and gives only those that are new or changed.
-// This only shortens the answer. The hub gets the whole reply back, and nothing rests on a draft.
+// This only shortens the answer. The hub gets the whole reply back, which a digest proves, and nothing rests on a draft.
 
 // IsDraft tells a draft from the answer to the same question.
 func IsDraft(data []byte) bool { return wire.NewReader(data).Uint()%2 == 1 }
@@ -20,6 +22,40 @@ func IsDraft(data []byte) bool { return wire.NewReader(data).Uint()%2 == 1 }
 func eventKey(e bounds.EventSum) uint64 { return uint64(e.Index) }
 func guardKey(g guard.Sum) uint64       { return uint64(g.Key) }
 func voteKey(v tally.Vote) uint64       { return v.Seq }
+
+// digestOf covers all that a reply may take from a draft.
+func digestOf(reply *bounds.Reply) uint32 {
+	var w wire.Writer
+	add := func(numbers ...uint64) {
+		for _, n := range numbers {
+			w.Uint(n)
+		}
+	}
+	for _, e := range reply.Events {
+		if e.Reporters|e.Disputed|e.Closed|e.Moved != 0 {
+			add(uint64(e.Index), e.Reporters, e.Disputed, e.Closed, e.Moved)
+		}
+		if e.Reporters == 0 { // No more of it travels.
+			continue
+		}
+		add(e.Score, e.Repeaters, e.RepeatScore, e.Roamers)
+		for _, count := range e.Members {
+			add(uint64(count.Kind), count.Reports)
+		}
+	}
+	for _, g := range reply.Guards {
+		add(uint64(g.Key), g.Score)
+	}
+	if reply.Summary != nil {
+		for _, c := range reply.Summary.Buckets {
+			add(uint64(c.Of), uint64(c.Level))
+		}
+	}
+	if reply.Latest != nil {
+		add(column(reply.Latest.Votes, voteKey)...)
+	}
+	return uint32(xxhash.Sum64(w))
+}
 
 // subtract writes which rows of the draft are gone, and returns the part of the reply that it lacks.
 func subtract(w *wire.BitWriter, reply, draft *bounds.Reply) *bounds.Reply {

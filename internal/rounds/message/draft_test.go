@@ -64,6 +64,18 @@ func TestAnAnswerComesBackWholeAfterAnyDrafts(t *testing.T) {
 	}
 }
 
+func TestAnAnswerIsNeverRebuiltWronglyFromAnotherDraft(t *testing.T) {
+	for seed := range uint64(200) {
+		random, q := rand.New(rand.NewPCG(seed, 0)), draftedQuestion()
+		next, sender, receiver := drifting(random, q.Sums, 1), codec, codec
+		receiver.Draft, sender.Draft = next(), next()
+		sent := &Answer{ID: q.ID, Sums: next()}
+		if got, err := receiver.Decode(q, sender.Encode(q, sent)); err == nil && !cmp.Equal(sent, got, alike) {
+			t.Fatalf("seed %d: %s", seed, cmp.Diff(sent, got, alike))
+		}
+	}
+}
+
 func TestAnAnswerAfterItsDraftIsShort(t *testing.T) {
 	q, drafted := draftedQuestion(), codec
 	next := drifting(rand.New(rand.NewPCG(1, 0)), q.Sums, 2)

@@ -108,6 +108,7 @@ func (c Codec) encodeReply(w *wire.Writer, request *bounds.Request, reply *bound
 	var bits wire.BitWriter
 	asked, before := c.base(request)
 	if c.Draft != nil {
+		c.devicesOut.Fixed32(digestOf(reply))
 		reply = subtract(&bits, reply, c.Draft)
 	}
 	if reply.Summary != nil {
@@ -125,8 +126,9 @@ func (c Codec) decodeReply(r *wire.Reader, request *bounds.Request) *bounds.Repl
 	reply, bits := &bounds.Reply{}, wire.NewBitReader(r.Bytes())
 	asked, before := c.base(request)
 	var kept *bounds.Reply
+	var digest uint32
 	if c.Draft != nil {
-		kept = remaining(bits, c.Draft)
+		kept, digest = remaining(bits, c.Draft), c.devicesIn.Fixed32()
 	}
 	if request.Push != nil {
 		reply.Summary = decodeSummary(bits, before)
@@ -139,7 +141,7 @@ func (c Codec) decodeReply(r *wire.Reader, request *bounds.Request) *bounds.Repl
 		reply.Latest = &bounds.Sample{Floor: readValue(r), Votes: c.decodeVotes(r, uint64(request.Latest.Limit))}
 	}
 	if kept != nil {
-		if complete(reply, kept); reply.Latest != nil && len(reply.Latest.Votes) > request.Latest.Limit {
+		if complete(reply, kept); reply.Latest != nil && len(reply.Latest.Votes) > request.Latest.Limit || digestOf(reply) != digest {
 			r.Fail()
 		}
 	}
