@@ -1,12 +1,14 @@
 package rounds
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/memledger"
@@ -164,6 +166,28 @@ func TestHubsThatKnowNeitherOfACloudletsVocabulariesCountItAtOnce(t *testing.T) 
 	}
 	f.runUntil(2001 * time.Second)
 	f.wantNewestRules()
+}
+
+// The backup has the gazetteer. The two later ones, which the cloudlet holds, each lack a few of its places.
+func TestAfterARestoreACloudletGoesOnReadingByAGazetteer(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	first := f.ledger.Newest()
+	for n := 1; n <= 2; n++ {
+		f.amend(func(r *rules.Rules) { gazetteer(r); r.Places = r.Places[n:] })
+		f.runUntil(time.Duration(1+40*n) * time.Second)
+		f.wantNewestRules()
+	}
+	f.ledger = memledger.New(first)
+	f.config.Ledger = f.ledger
+	f.amend(gazetteer)
+	f.slowDown()
+	f.succeed(82 * time.Second)
+	f.callAgain()
+	var wrong error
+	if f.runUntil(141 * time.Second); f.readsBy() == first.Vocabulary().Version {
+		wrong = errors.New("six epochs later, it reads without any gazetteer")
+	}
+	knownbug.Always(t, "restore-sends-the-whole-gazetteer", wrong)
 }
 
 func TestACloudletWhoseCapKeepsItsGazetteerAwayIsCounted(t *testing.T) {

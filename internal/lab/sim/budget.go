@@ -30,6 +30,18 @@ func (m *meter) used(now time.Time) int64 {
 	return m.total
 }
 
+// sendCalls charges the uplink for a backlog of calls, until the last report's epoch has ended.
+func (c *cloudlet) sendCalls() {
+	const packets = 10
+	w, size := c.world, c.world.CallBytes/packets
+	if c.up.used(w.now)+int64(size) <= c.uplink().BudgetBytes*2/3 {
+		c.up.spend(w, size)
+	}
+	if w.now.Before(w.calmFrom) {
+		w.after(w.settings.Epoch()/packets, c.sendCalls)
+	}
+}
+
 // room returns the size of the largest packet that the budget allows now.
 func (e *end) room() int {
 	c := e.link.cloudlet

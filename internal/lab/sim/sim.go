@@ -46,6 +46,8 @@ type Scenario struct {
 	// WholeCatalog has no cloudlet take parts of the catalog. Parting is as Switching, for the choice of those.
 	WholeCatalog bool
 	Parting      float64
+	// CallBytes is how much each cloudlet's waiting calls would send in an epoch. They leave a third of the budget unspent.
+	CallBytes int
 	// Post, if set, is the ID of a cloudlet that says it is one.
 	Post string
 
@@ -194,7 +196,9 @@ func Run(s Scenario) (*Result, error) {
 	w.hub = newHub(w)
 	defer w.hub.stop()
 	for _, p := range s.Fleet.Producers {
-		w.cloudlets[p.ID].dial()
+		if w.cloudlets[p.ID].dial(); s.CallBytes > 0 {
+			w.cloudlets[p.ID].sendCalls()
+		}
 	}
 	if s.Foresees {
 		w.foresee()
