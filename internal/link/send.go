@@ -165,15 +165,10 @@ func (c *Conn) excuse(now time.Time) {
 	c.excusedTo = now.Add(budget.Window(c.epoch)*9/8 + 2*c.keepAlive())
 }
 
-// With less than stintedBelow of its budget left, a ranking sends no spare pieces. They triple a short message, and so
-// save a round trip now and then, but here would cost a later answer its room, and its cloudlet the ranking.
-const stintedBelow = 6000
-
 // emit sends one packet, if the lane has any. Only acknowledgements and probes go without withData.
 func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	l, room := c.lanes[id], 0
 	if withData && l.Pending() > 0 {
-		l.Stint(id == rankingLane && c.account.Left() < stintedBelow)
 		room = max(min(min(c.account.Room(c.classOf(id)), c.route.room())-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
 	}
 	p, answers := c.flow.Emit(now, l, rankOf[id], room)

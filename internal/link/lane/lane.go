@@ -148,9 +148,6 @@ func (l *Lane) Unanswered() time.Time {
 // waiting messages, or zero if there are none or they wait for acknowledgements.
 func (l *Lane) Backlog() int { return l.out.backlog() }
 
-// Stint has the lane go without spare pieces, or no longer.
-func (l *Lane) Stint(is bool) { l.out.isStinted = is }
-
 // Due is what Emit would send, given room.
 type Due struct {
 	// Piece is one that the peer needs. Reply is an acknowledgement, or the packet of a Poke.
@@ -161,7 +158,7 @@ type Due struct {
 func (l *Lane) Due(now time.Time) Due {
 	l.out.runTimers(now)
 	d := Due{Probe: l.out.ask, Reply: l.poked || due(l.in.ackAt, now)}
-	if d.Piece, d.Spare = l.out.ready(now); d.Spare && (l.out.isStinted || l.out.Line.Crowd(now).Swamped) {
+	if d.Piece, d.Spare = l.out.ready(now); d.Spare && l.out.Line.Crowd(now).Swamped {
 		l.out.dropSpares()
 		d.Spare = false
 	}

@@ -48,7 +48,6 @@ type stamp struct {
 
 // sender cuts the queued messages into segments, and sends each until it is acknowledged.
 type sender struct {
-	isStinted bool
 	Options
 	path path
 	// choose picks the code for an urgent segment.
@@ -192,7 +191,7 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 // under way, so that is hurried too.
 func (s *sender) cut(now time.Time, size int) *flight {
 	crowd, most := s.Line.Crowd(now), s.quickBytes()-s.inFlight()
-	if crowd.Swamped || s.isStinted { // spare pieces lengthen the queue for all
+	if crowd.Swamped { // spare pieces lengthen the queue for all
 		most = 0
 	} else if crowd.Queue > 0 {
 		most = maxCoded
