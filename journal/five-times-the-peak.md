@@ -46,5 +46,5 @@ At full size, in the 0.5 s after a ranking was computed, the hubs had 99 KB of t
 ## What stands in the way
 
 - **Learn's entry.** In the second epoch it is committed only 3 to 7 s before the cut. The second follower's copy then shares the line with the ranking's entry, which takes 1.7 to 2.8 s. At the peak and at full size it has about 0.7 MB for each follower. A little more load, and it ends after the cut.
-- **A busy cloudlet on a slow link** gets its catalog too late when Learn commits so late, and a first ranking then lacks it. A full window, and a failover, were not tried at this load.
+- **A busy cloudlet on a slow link** gets its catalog too late when Learn commits so late, and a first ranking then lacked it. It now [waits for it](bugs/bug-late-learn-blames-slow-links.md). A full window, and a failover, were not tried at this load.
 - **The calls' frames** leave at the same moments in the whole fleet, and overflow the line at this load. That costs a cloudlet 410 bytes an epoch.

@@ -7,3 +7,5 @@
 - **Not chosen:** Keeping an ended operation's rules. That would not help after a restore, and a purge would have to spare them.
 - **Tests:** `rounds.TestHubsThatKnowNeitherOfACloudletsVocabulariesCountItAtOnce`, `TestACloudletWhoseCapKeepsItsGazetteerAwayIsCounted`. All four scripts are right.
 - **Cost:** 17 bytes in a Hello. Until the gazetteer has come again, such a cloudlet's form, calls and votes go by the rules that it was set up with, so an event can split. A gazetteer that was loaded after the set-up is still sent whole.
+- **Open,** as `restore-sends-the-whole-gazetteer`. A switch now [keeps the last 32 gazetteers](bug-switch-forgets-gazetteers.md), so what is left is mostly a restore from before two loads. The cloudlet then holds nearly the right gazetteer, but the hub has no base to write a difference against.
+  Comparing the digests of a few hundred buckets of entries would find that difference in one round trip. It needs a new message, and was not tried. Leaving the cloudlet out meanwhile is the bug above.

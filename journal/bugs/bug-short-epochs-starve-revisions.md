@@ -88,3 +88,15 @@ With such short epochs, half of them still miss 48 s. In every run, each report 
 On eight new seeds, 20 to 27, both revisions were in by 48 s in four runs before and in five after. But seed 22's two epochs now stayed partial, as seed 2's did. The latest first ranking took 4.9 s before, and 4.2 after.
 
 **A wrong guess** was that the three epochs between two rights of way were the cause. Granting again at once when one has served changed nothing for the test, since no grant had been made. That is the commit "Try granting the right of way again at once when it has served".
+
+## Tried: a revision in its last exchange is not outrun
+
+The test failed once more, on a tree in which affirmations had grown by 4 bytes. With the next changes to events it passed again, at 39.4 s, so that run was not traced. The passing one's trace shows a Learn that ended a revision 0.06 s into its last exchange, for the moves.
+So other commits waited up to 1 s for the most outrun job's moves, and a partial revision passed its count of outrun attempts on to the next. Cells are when the two rankings were complete, in seconds.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before | 34.5, 39.4 | 34.9, 35.9 | 30.2, 45.0 | 35.6, 25.8 | 26.9, 27.7 |
+| With both | 29.3, 39.3 | 35.0, 28.3 | 30.2, 43.7 | 25.1, 31.4 | 26.9, 27.7 |
+
+That is 2 s on average, less than any other change moves a seed, so it was not kept. The test still passes or fails by its course.
