@@ -39,7 +39,7 @@ A harm that is back, or an aid that has left, is a report of trouble. Water that
 
 ## Cost
 
-Of 10,830 taught all-clears, 30 are no longer heard, such as "fever broke" and "the seawall did its job". A tester then found [more that were lost](bugs/bug-good-news-founds-a-gas-leak.md). A message that spares something takes up to five more bytes. All of it is integers and tables, and 7,462 pairs read alike on amd64 and on emulated arm64. The time to read a report did not change measurably, since few are all-clears.
+Of 10,830 taught all-clears, 30 are no longer heard, such as "fever broke" and "the seawall did its job". A tester then found [more that were lost](bugs/bug-good-news-founds-a-gas-leak.md). A message that spares something takes up to five more bytes. All of it is integers and tables, and 7,462 pairs read alike on amd64 and on emulated arm64. In three alternate runs on a loaded machine, a report took 19.6 to 21.5 µs before, and 20.3 to 23.2 µs after.
 
 ## What is left
 
