@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,9 +19,6 @@ var (
 	ErrMissed = errors.New("this call has a message or a decision that you have not seen, so nothing was changed; read it again")
 	ErrNoUndo = errors.New(`"undo" must be that of an earlier decision on this call`)
 )
-
-// errBlind is ErrMissed, for a decision that names no version.
-var errBlind = fmt.Errorf(`%w, and give its "version" as "seen"`, ErrMissed)
 
 // errAhead means that a decision's maker has seen more than this hub has.
 var errAhead = errors.New("the decision is ahead of the index")
@@ -156,8 +152,6 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time, 
 			return ErrMissed
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
-		case x.closesNewsBlindly(d, named):
-			return errBlind
 		}
 		if err := cmp.Or(allow(x), x.check(d)); err != nil {
 			return err

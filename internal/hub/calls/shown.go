@@ -87,13 +87,3 @@ func (q *quoter) unshownDepth(r *row, made []storedDecision) (depth int) {
 	}
 	return depth
 }
-
-// closesNewsBlindly reports whether a decision names no version, and would close a household's row that has had a message since a commander last read it.
-// Only a new decision is asked, so stored ones keep their verdicts.
-func (x index) closesNewsBlindly(d *call.Decision, r *row) bool {
-	if d.Seen != 0 || d.Undo != 0 || d.State != call.Closed || r.State() != call.Open || r.Shared() || r.Flood() {
-		return false
-	}
-	commanders := commandersOf(x.decisionsOn(r))
-	return len(commanders) > 0 && !x.wasShownTo(r, commanders)
-}
