@@ -59,12 +59,12 @@ func TestAShelterAwayFromItsCloudletBurnsOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		v := newValley(t)
 		home, next := v.towns[0], v.towns[2]
-		seen := rapid.SampledFrom([]string{text, "Fire at Tupelo Shelter"}).Draw(t, "witnesses' words")
-		witnesses, others, pinsFrom := rapid.IntRange(8, 30).Draw(t, "witnesses"), rapid.IntRange(1, 40).Draw(t, "others"), rapid.IntRange(0, 1).Draw(t, "pins from")
+		witnesses, pinsFrom := rapid.IntRange(6, 30).Draw(t, "witnesses"), rapid.IntRange(0, 1).Draw(t, "pins from")
+		others := rapid.IntRange(1, witnesses*3/2).Draw(t, "others")
 		v.tell(next, 10, text, unpinned)
 		for epoch := range 2 {
 			if v.tell(home, others, text, unpinned); epoch == pinsFrom {
-				v.tell(home, witnesses, seen, within(20, home.middle))
+				v.tell(home, witnesses, text, within(20, home.middle))
 			}
 			v.rank()
 		}
@@ -82,7 +82,15 @@ func TestTheCloudletsOwnShelterIsNotDrawnAtAnother(t *testing.T) {
 	const text = "The shelter is on fire"
 	for name, elsewhere := range map[string]func(*scene){
 		"a family at home": func(s *scene) { s.say(4, text, within(8, origin)) },
-		"another shelter":  func(s *scene) { s.say(20, text, within(20, origin)); s.say(3, text, within(10, s.rules().Sites["p0"])) },
+		"relatives":        func(s *scene) { s.say(20, text+", my mom is there", within(8, origin)) },
+		"a named shelter":  func(s *scene) { s.say(20, "Fire at Tupelo Animal Shelter", within(20, origin)) },
+		"far fewer":        func(s *scene) { s.say(8, text, within(20, origin)) },
+		"an earlier fire":  func(s *scene) { s.say(20, text, within(20, origin)); s.after(4) },
+		"a witness here":   func(s *scene) { s.say(20, text, within(20, origin)); s.say(1, text, within(10, s.rules().Sites["p0"])) },
+		"one who is caught": func(s *scene) {
+			s.say(20, text, within(20, origin))
+			s.say(1, text+", we are trapped", unpinned)
+		},
 	} {
 		s := newScene(t, 1)
 		elsewhere(s)
@@ -103,7 +111,7 @@ func TestAnEventThatOnlyEvacueesStillTellOfKeepsItsID(t *testing.T) {
 		keepsID    bool
 	}{
 		{"Tupelo Bridge has collapsed", 0, true}, {"The Zabriski Levee has broken", 0, true}, {"Fire at Mount Zion Church", 2, true},
-		{"Fire at Mount Zion Church", 0, false}, {"Main Street Bridge has collapsed", 0, false},
+		{"Fire at Mount Zion Church", 0, false}, {"Main Street Bridge has collapsed", 0, false}, {"Mill Creek Bridge has collapsed", 0, false},
 	} {
 		s := newScene(t, 2)
 		s.rules().Sites["p1"] = at(24_000, 0)
@@ -140,6 +148,56 @@ func TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow(t *testing.T) {
 				s.t.Fatalf("%s", brief(r))
 			}
 		})
+	}
+}
+
+func TestPassersByAtOneChainInSeveralTownsShareNoRow(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		v := newValley(t)
+		tellers, witnesses := rapid.IntRange(1, 7).Draw(t, "tellers"), rapid.SampledFrom([]int{0, 6}).Draw(t, "witnesses")
+		for _, in := range v.towns {
+			const text = "A man is trapped in his car at Walmart"
+			v.tell(in, tellers, text, within(1500, in.middle))
+			v.tell(in, witnesses, text, within(20, in.middle))
+		}
+		r, n := v.after(2), tellers+witnesses
+		if reportersOf(r.Events) != 3*n || int(r.Events[0].Reporters) > n {
+			t.Fatalf("%s", brief(r))
+		}
+	})
+}
+
+func TestThoseWhoTellOfAPasserByJoinItsFewWitnesses(t *testing.T) {
+	t.Parallel()
+	const text = "A child is trapped in the storm drain behind Walmart"
+	eachSeed(t, text, 1, nil, func(s *scene) {
+		s.say(4, text, within(20, origin))
+		s.say(12, text, within(1500, origin))
+		s.wantAt(s.want(s.after(2), "rescue", 16)[0], 100, origin)
+	})
+}
+
+func TestALonePasserByAtAnotherStoreJoinsNoCrowd(t *testing.T) {
+	t.Parallel()
+	for _, apartM := range []int64{800, 2000, 5000} {
+		s := newScene(t, 1)
+		s.say(30, "A woman is trapped in her car near Dollar General|Someone is trapped in a car at Dollar General", within(30, origin))
+		s.rank()
+		s.say(1, "A boy is trapped in a ditch behind Dollar General", within(0, at(apartM, 0)))
+		s.want(s.after(2), "rescue", 30, 1)
+	}
+}
+
+func TestACrashTakesInNoFireBesideIt(t *testing.T) {
+	t.Parallel()
+	for fire, apartM := range map[string]int64{"Kitchen fire at 12 Pecan Street": 30, "Fire at 12 Range Avenue": 30, "Fire on Range Avenue": 120, "Fire at Heron Market": 100} {
+		s := newScene(t, 1)
+		s.say(15, "Car crash on Range Avenue", within(20, origin))
+		s.say(15, fire, within(20, at(apartM, 0)))
+		if r := s.after(2); len(r.Events) != 2 {
+			t.Errorf("%s: %s", fire, brief(r))
+		}
 	}
 }
 

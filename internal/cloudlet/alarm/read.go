@@ -27,8 +27,6 @@ const (
 	maxContactBytes = 200
 	// An event that reaches further than compactM from its centre covers ground, and holds many scenes.
 	compactM = 500
-	// When few report, one household makes an event. It takes about leastCrowd reporters to make a crowd.
-	leastCrowd = 10
 )
 
 // reading is a report with what the rules make of it.
@@ -186,7 +184,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	if i := r.match(got); i >= 0 {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
-		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
+		heavy := event.LogScore >= catalog.CrowdLogScore(r.Rules)
 		pinnedThere, namedThere := !c.Indirect && c.OnSpot(centre), namesTheScene(event, got, &c)
 		onTheSpot := len(event.Shape) > 0 && (pinnedThere || namedThere)
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)

@@ -10,14 +10,14 @@ import (
 
 // Many places share a name, and many towns too. A report from afar says which it means by giving both.
 
-// nearbyM is how far from an event people mean it by its name, although other neighbourhoods have that too.
-const nearbyM = 30_000
+// NearbyM is how far from an event people mean it by its name, although other neighbourhoods have that too.
+const NearbyM = 30_000
 
 // isOfNeighbourhood reports whether more than one of its phrases puts f near e: its cloudlet, its position or its town.
 // A report with none of these may be of any neighbourhood.
 func isOfNeighbourhood(e *ViewEvent, f *feature.Features, site *geo.Point, phrase int) bool {
 	isPlaced := f.Source == feature.Pin || f.Source == feature.Gazetteer && !isOneOfSeveralTowns(f.Phrases[phrase], site)
-	if site == nil && !isPlaced || site != nil && distanceTo(e, *site) <= nearbyM || isPlaced && distanceTo(e, f.Place) <= nearbyM {
+	if site == nil && !isPlaced || site != nil && distanceTo(e, *site) <= NearbyM || isPlaced && distanceTo(e, f.Place) <= NearbyM {
 		return true
 	}
 	toTown, _ := distanceToNamedTown(e, f, phrase)

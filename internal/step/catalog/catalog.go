@@ -209,6 +209,8 @@ type Reach struct {
 	Local bool `json:"local,omitempty"`
 	// Shelter is true if it is what those within NearKm mean by "the shelter", although it is not at their cloudlet.
 	Shelter bool `json:"shelter,omitempty"`
+	// Tellers is true if people tell of a passer-by in it from around town, each with a pin where they stand.
+	Tellers bool `json:"tellers,omitempty"`
 	// From is where they stand, for an event without a shape.
 	From *geo.Point `json:"from,omitempty"`
 }

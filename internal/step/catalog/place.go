@@ -99,7 +99,7 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	toTown, namesTown := distanceToNamedTown(e, f, h.onlyPhrase())
 	weakName := h.grounds > 0 && h.grounds <= recurring
 	outOfReach := e.Reach.Km > 0 && away > reach || e.Reach.Local && weakName && away > AfarM
-	ofThirdTown := namesTown && toTown > nearbyM && !namesTownAt(f, *site)
+	ofThirdTown := namesTown && toTown > NearbyM && !namesTownAt(f, *site)
 	if !there && (ofThirdTown || outOfReach && toTown > AfarM) {
 		return against
 	}
@@ -227,6 +227,11 @@ const AfarM = 12_000
 // writesHome reports whether f was sent to a cloudlet in e's town, from a pin in another.
 func writesHome(e *ViewEvent, f *feature.Features, site *geo.Point) bool {
 	return site != nil && !f.Meant && distanceTo(e, *site) <= AfarM && site.Distance(f.Place) > AfarM && distanceTo(e, f.Place) > AfarM
+}
+
+// tellsOfPasserBy reports whether f's pin may be only where its sender stood, who tells of a passer-by in e's town.
+func tellsOfPasserBy(e *ViewEvent, f *feature.Features) bool {
+	return e.Reach.Tellers && f.Wording == feature.OfAPasserBy && distanceTo(e, f.Place) <= PasserByM
 }
 
 // OnPlaceholder reports whether a report's pin is a point that devices give when they do not know where they are.

@@ -182,7 +182,7 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	return entries
 }
 
-const localFlag, shelterFlag = 1, 2
+const localFlag, shelterFlag, tellersFlag = 1, 2, 4
 
 func (r Reach) flags() (flags byte) {
 	if r.Local {
@@ -190,6 +190,9 @@ func (r Reach) flags() (flags byte) {
 	}
 	if r.Shelter {
 		flags |= shelterFlag
+	}
+	if r.Tellers {
+		flags |= tellersFlag
 	}
 	return flags
 }
@@ -256,7 +259,7 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
 		if r.More() {
 			flags := r.Byte()
-			e.Reach.Local, e.Reach.Shelter = flags&localFlag != 0, flags&shelterFlag != 0
+			e.Reach.Local, e.Reach.Shelter, e.Reach.Tellers = flags&localFlag != 0, flags&shelterFlag != 0, flags&tellersFlag != 0
 		}
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})

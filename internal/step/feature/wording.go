@@ -29,7 +29,7 @@ var (
 func (r *reading) wordingOfPin(f *Features) Wording {
 	switch {
 	case f.Meant:
-	case r.tellsOfTheShelter(f):
+	case r.tellsOfTheShelter(f) && !r.tellsOfRelative():
 		return OfTheShelter
 	case r.tellsOfAPasserBy(f):
 		return OfAPasserBy
@@ -40,7 +40,7 @@ func (r *reading) wordingOfPin(f *Features) Wording {
 // tellsOfAPasserBy reports whether one clause puts "a child" or the like at a name. Those who speak of their own people, of a home
 // or of something that is lacked may each have a household in danger, and name only its clinic or its store.
 func (r *reading) tellsOfAPasserBy(f *Features) bool {
-	if !f.Danger || !f.IsOfOnePerson() || f.People.HasSender() || f.Terms.supplies() || f.TellsOfHome() || r.anyWord(0, r.inBox, possessives) {
+	if !f.Danger || f.People&several != 0 || r.anyOwn(0, r.inBox) || f.Terms.supplies() || f.TellsOfHome() || r.anyWord(0, r.inBox, possessives) {
 		return false
 	}
 	return slices.ContainsFunc(r.candidates, func(c candidate) bool {

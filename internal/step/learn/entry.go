@@ -47,9 +47,10 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	if e.ErrorM = s.errorOf(&e, g); may > extend {
 		e.Densest = s.densestOf(e.Shape, g.pins)
 	}
-	wasShelter := e.Reach.Shelter && may == extend
+	old := e.Reach
 	e.Reach = updateReach(&e, g, may)
-	e.Reach.Shelter = wasShelter || slices.ContainsFunc(g.bare, isAtPresumedShelter)
+	e.Reach.Shelter = old.Shelter && may == extend || slices.ContainsFunc(g.bare, isAtPresumedShelter)
+	e.Reach.Tellers = old.Tellers && may == extend || g.hasTellers
 	e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, g.bySite()))
 	e.LogScore = s.updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names
@@ -114,12 +115,15 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	told := func(kind string) int { return toldBy(members, s.kinds.Number(kind)) }
 	also := slices.Concat(e.Also, fresh.Also)
 	mayChange := s.mayBecome(e, fresh.Kind, g)
-	if may == refit && mayChange {
+	was, now := s.kinds.Number(e.Kind), s.kinds.Number(fresh.Kind)
+	// Two kinds that are about as common would otherwise take turns.
+	isClear := e.Stale || !s.isEstablished(e) || s.akin(was, now) || s.displaces(now, was, g)
+	if may == refit && mayChange && isClear {
 		also, e.Kind = fresh.Also, fresh.Kind
 	}
 	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
 		also = append(also, fresh.Kind)
-		if may == amend && mayChange && (e.Kind == catalog.Other || s.displaces(s.kinds.Number(fresh.Kind), s.kinds.Number(e.Kind), g)) {
+		if may == amend && mayChange && (e.Kind == catalog.Other || s.displaces(now, was, g)) {
 			if e.Kind != catalog.Other {
 				also = append(also, e.Kind)
 			}
@@ -133,9 +137,9 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 		return !gone && (kind != e.Kind || kind == catalog.Other)
 	})
 	// A kind becomes a main one at a twelfth of the reports, and stays one down to half of that.
-	was := e.Main
+	wasMain := e.Main
 	e.Main = filter(e.Also, func(kind string) bool {
-		if slices.Contains(was, kind) {
+		if slices.Contains(wasMain, kind) {
 			return may == extend || 24*told(kind) >= len(members)
 		}
 		return kind != catalog.Other && told(kind) > 1 && 12*told(kind) >= len(members)

@@ -82,8 +82,11 @@ func (s *sample) finishGroups(afar map[kindAtSite]int) {
 		s.takeFringes()
 		s.keepTowns()
 	}
+	s.dropStrayKinds()
 	s.partTroubles()
 	s.partHouseholds()
+	s.partStrayPleas()
+	s.gatherTellers()
 	s.keepStreetsAtHome()
 	s.findShelters()
 	s.placeBare(afar)

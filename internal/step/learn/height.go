@@ -79,17 +79,21 @@ func (s *sample) isOnlyFromAfar(ground catalog.Disc, g *group) bool {
 	return g.size() >= fewestSampled && (g.certain() || g.size() >= sureItems) && !slices.ContainsFunc(g.others, mayBeOfIt)
 }
 
-// isOfItsStructure reports whether most of g's reports name the bridge, the dam or the like that has failed in e. Many towns have
-// a church of one name, and a bridge on Main Street, but two bridges of one name of their own hardly fail within a window.
+// isOfItsStructure reports whether most of g's reports come from the next towns, and name the bridge, the dam or the like that has failed in e.
+// Many towns have a church of one name, or a bridge on Mill Creek. But two bridges so near hardly share a name of their own, and fail within a window.
 func (s *sample) isOfItsStructure(e *catalog.Event, g *group) bool {
 	kind := s.kinds.Of(s.kinds.Number(e.Kind))
 	names := filter(e.Names, func(n catalog.Name) bool {
 		words := strings.Fields(n.Key)
-		isThing := func(word string) bool { return slices.Contains(kind.Things, word) }
-		return len(words) > 1 && !n.Recurs && slices.ContainsFunc(words, isThing) && !slices.ContainsFunc(words, feature.IsStreetSort)
+		own := filter(words, func(word string) bool { return !slices.Contains(kind.Things, word) })
+		return !n.Recurs && len(own) > 0 && len(own) < len(words) && !slices.ContainsFunc(own, s.facilities.In)
 	})
+	isOfIt := func(it *item) bool {
+		site := cmp.Or(it.asSent, it.Evidence).Site
+		return s.calls(it, names) && site != nil && e.Height.Ground.Holds(*site, catalog.NearbyM)
+	}
 	members := thin(g.members())
-	return kind.Public() && 2*count(members, func(it *item) bool { return s.calls(it, names) }) > len(members)
+	return kind.Public() && 2*count(members, isOfIt) > len(members)
 }
 
 // isOfOtherTrouble reports whether e is past its height, and few of g's reports tell of any kind that it had then.

@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -20,9 +21,7 @@ func (s *sample) partHouseholds() {
 			continue
 		}
 		members := g.members()
-		pleas := filter(members, func(it *item) bool {
-			return it.Danger && it.pinned && it.Wording != feature.OfAPasserBy && it.spot != nil && it.certain()
-		})
+		pleas := filter(members, func(it *item) bool { return it.Danger && it.pinned && it.spot != nil && it.certain() })
 		scenes := areas(pleas, func(it *item) cell { return cellOf(it.Place, s.sceneM) })
 		if len(scenes) < 2 || 2*len(scenes) <= len(members) {
 			continue
@@ -34,4 +33,76 @@ func (s *sample) partHouseholds() {
 		}
 	}
 	s.groups = remaining(s.groups)
+}
+
+// partStrayPleas gives its own group to each pinned plea that a scene elsewhere has drawn in. No entry of that scene would match it.
+func (s *sample) partStrayPleas() {
+	for _, g := range slices.Clone(s.groups) {
+		if len(g.pins) == 0 || s.coversGround(g) {
+			continue
+		}
+		strays := filter(g.others, func(it *item) bool {
+			return s.pleadsAtPin(it) && it.spot != nil && it.certain() && it.Place.Distance(g.extent().centre) > 3*s.sceneM
+		})
+		for _, scene := range areas(strays, s.sceneCell) {
+			for _, it := range scene {
+				it.drawn = false
+			}
+			s.groups = append(s.groups, g.cede(scene))
+		}
+	}
+}
+
+// gatherTellers makes one group of four or more who tell of a passer-by at one name, each from another place in one town. Their pins
+// are only where they stand. They join the one scene of that name, if it has one and they are at least as many as its witnesses.
+// If other towns use the name much, it would not bring the group its reports, and each keeps their own.
+func (s *sample) gatherTellers() {
+	tellsOfPasserBy := func(it *item) bool { return it.Wording == feature.OfAPasserBy && s.leadName(it) != nil }
+	told := remaining(filter(s.groups, func(g *group) bool { return len(g.pins) > 0 && 2*count(g.pins, tellsOfPasserBy) > len(g.pins) }))
+	subject := func(g *group) *name { return s.leadName(filter(g.pins, tellsOfPasserBy)[0]) }
+	for _, same := range partition(told, subject) {
+		lead := subject(same[0])
+		if len(same) < 2 || len(lead.pins) == 0 {
+			continue
+		}
+		middle := measure(lead.pins).centre
+		town := filter(same, func(g *group) bool {
+			return g.kind == same[0].kind && g.extent().centre.Distance(middle) <= catalog.PasserByM/2
+		})
+		if 4*count(lead.pins, func(it *item) bool { return slices.Contains(town, it.group) }) >= 3*len(lead.pins) {
+			s.gatherInTown(town, lead)
+		}
+	}
+	s.groups = remaining(s.groups)
+}
+
+func (s *sample) gatherInTown(town []*group, lead *name) {
+	isScene := func(g *group) bool { return len(g.pins) >= solidPins && g.extent().spreadM <= s.knotM() }
+	scenes, lone := filter(town, isScene), slices.DeleteFunc(slices.Clone(town), isScene)
+	var tellers []*item
+	for _, g := range lone {
+		tellers = append(tellers, g.members()...)
+	}
+	home, at := &group{kind: town[0].kind, top: lead, candidate: true}, middleSite(tellers)
+	if len(scenes) > 0 {
+		home, at = scenes[0], scenes[0].position()
+	}
+	isFar := func(it *item) bool { return it.pinned && it.Place.Distance(*at) > catalog.PasserByM }
+	if senders, _ := votes(tellers); senders < max(fewestSampled, len(home.pins)) || len(scenes) > 1 || at == nil || slices.ContainsFunc(tellers, isFar) {
+		return
+	}
+	for _, g := range lone {
+		*g = group{}
+	}
+	for _, it := range tellers {
+		if it.pinned {
+			it.takeAsHearsay()
+		}
+		home.addOther(it)
+	}
+	s.forgetUnpinned()
+	home.hasTellers = true
+	if len(scenes) == 0 {
+		s.groups = append(s.groups, home)
+	}
 }

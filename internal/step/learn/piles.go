@@ -115,10 +115,11 @@ func (s *sample) dropPlaceholders(known []geo.Point) {
 	}
 }
 
+const mostInAHome = 5
+
 // isOneHouseholdsFix reports whether a pile is from the few phones of one home, which repeat its fix whatever troubles they tell of.
 // A default gains a new sender or a new address with most reports, or has places that belie it.
 func isOneHouseholdsFix(pile []*item) bool {
-	const mostInAHome = 5
 	isFew := func(n int) bool { return n <= 1 || n <= mostInAHome && 2*n < len(pile) }
 	senders, _ := votes(pile)
 	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address })

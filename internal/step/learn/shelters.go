@@ -3,7 +3,6 @@ package learn
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
@@ -17,23 +16,17 @@ func isAtPresumedShelter(it *item) bool {
 	return it.pinned && it.Wording == feature.AtPresumedShelter && it.Site != nil && *it.Site == it.Place
 }
 
-// witnessesShelter reports whether it pins a trouble of "the shelter", or of a place that is called one.
-func witnessesShelter(it *item) bool {
-	isCalledOne := len(it.Phrases) > 0 && slices.Contains(strings.Fields(it.Phrases[0].Names[0]), "shelter")
-	return it.Wording == feature.OfTheShelter || isCalledOne && !isAtPresumedShelter(it)
-}
-
 // findShelters gives the reports that only presume their shelter to the one in town that witnesses have pinned, unless somebody
-// at the cloudlet itself tells of that trouble.
+// at the cloudlet itself tells of that trouble, or is caught in it.
 func (s *sample) findShelters() {
 	for _, presumed := range partition(filter(s.items, isAtPresumedShelter), func(it *item) kindAtSite { return kindAtSite{it.Kind, it.Place} }) {
 		crowd := &siteCrowd{kindAtSite: kindAtSite{presumed[0].Kind, presumed[0].Place}, items: presumed, bare: presumed, marginM: s.sceneM}
 		isThere := func(it *item) bool {
-			isPlaced := it.pinned && !isAtPresumedShelter(it) || it.Source == feature.Site
+			isPlaced := it.pinned && (!isAtPresumedShelter(it) || it.SenderAtStake()) || it.Source == feature.Site
 			return it.Kind == crowd.kind && isPlaced && it.Place.Distance(crowd.site) <= s.sceneM
 		}
-		shelters := filter(s.groups, func(g *group) bool { return g.kind == crowd.kind && s.isShelterOf(g, crowd.site, len(presumed)) })
-		if len(shelters) != 1 || count(s.items, isThere) >= min(solidPins, len(presumed)) {
+		shelters := filter(s.groups, func(g *group) bool { return g.kind == crowd.kind && s.isShelterOf(g, crowd) })
+		if len(shelters) != 1 || slices.ContainsFunc(s.items, isThere) {
 			continue
 		}
 		for _, same := range partition(presumed, groupOf) {
@@ -48,14 +41,17 @@ func (s *sample) findShelters() {
 	}
 }
 
-// isShelterOf reports whether g is a shelter in a cloudlet's town, with too many witnesses to be a family that has heard of so many reports' trouble.
-func (s *sample) isShelterOf(g *group, site geo.Point, reports int) bool {
-	senders, _ := votes(filter(g.pins, witnessesShelter))
-	if senders < solidPins || senders < cutPins && heavyPart*senders < reports || s.coversGround(g) {
+// isShelterOf reports whether g is what a crowd means by "the shelter": witnesses say so at the same cloudlet and at the
+// same time. They are more than a family, and at least a third as many as the crowd.
+func (s *sample) isShelterOf(g *group, crowd *siteCrowd) bool {
+	witnesses := filter(g.pins, func(it *item) bool {
+		return it.Wording == feature.OfTheShelter && it.Site != nil && *it.Site == crowd.site
+	})
+	if senders, _ := votes(witnesses); senders <= mostInAHome || 3*senders < len(crowd.bare) || s.coversGround(g) {
 		return false
 	}
-	away := g.extent().centre.Distance(site)
-	return away > s.sceneM && away <= catalog.AfarM
+	away := g.extent().centre.Distance(crowd.site)
+	return away > s.sceneM && away <= catalog.AfarM && !s.fellSilent(witnesses, crowd.bare)
 }
 
 // toldPlaces holds, for each cloudlet's site, the places that some of its reports give.

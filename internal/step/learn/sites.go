@@ -167,12 +167,18 @@ func (s *sample) isOfAnotherScene(crowd *siteCrowd, g *group) bool {
 	if s.kinds.Of(g.kind).Spreads() || s.coversGround(g) || 2*count(members, s.isBare) > len(members) || !s.isBuilding(g.top) {
 		return false
 	}
-	if 4*count(bare, (*item).TellsOfHome) >= 3*len(bare) && 8*count(members, (*item).TellsOfHome) < len(members) && !feature.IsHouse(g.top.key) {
+	mayReachHomes := s.followsAStreet(g.kind) || s.kinds.Of(g.kind).Public()
+	if !mayReachHomes && 4*count(bare, (*item).TellsOfHome) >= 3*len(bare) && 8*count(members, (*item).TellsOfHome) < len(members) && !feature.IsHouse(g.top.key) {
 		return true
 	}
-	began := quantile(bare, 100/usualBare, func(it *item) int64 { return int64(it.Value) })
+	return s.fellSilent(g.members(), bare)
+}
+
+// fellSilent reports whether hardly any of some reports came in the half window before most of some later ones began, or since.
+func (s *sample) fellSilent(earlier, later []*item) bool {
+	began := quantile(later, 100/usualBare, func(it *item) int64 { return int64(it.Value) })
 	window := int64(s.rules.Settings.Window)
-	return window > 2 && count(g.members(), func(it *item) bool { return began-int64(it.Value) <= window/2 }) < 2
+	return window > 2 && count(earlier, func(it *item) bool { return began-int64(it.Value) <= window/2 }) < 2
 }
 
 func isClosed(it *item) bool {

@@ -30,17 +30,29 @@ var (
 	aftermaths = []string{"crash", "explosion", "fire", "gas", "chemical", "road", "bridge", "building", "collapse", "debris"}
 )
 
-// areOfOneBlow reports whether a crash or a blast may have brought both of two kinds to g's scene. A twelfth of the pins
-// there, and several, must surely tell of it.
+// areOfOneBlow reports whether a crash or a blast has brought both of two kinds to g's scene. A twelfth of the pins there, and
+// several, must surely tell of it. Those of each kind must lie on the same spot, and most must mention it or go by its name.
 func (s *sample) areOfOneBlow(g *group, a, b feature.Kind) bool {
 	if len(g.pins) == 0 || !slices.Contains(aftermaths, s.kinds.Of(a).Name) || !slices.Contains(aftermaths, s.kinds.Of(b).Name) || s.coversGround(g) {
 		return false
 	}
-	pins := g.pins[0].in.sceneAt(g.extent()).pins
-	n := count(pins, func(it *item) bool {
+	tellsOfBlow := func(it *item) bool {
 		return !it.Guessed && slices.ContainsFunc(blows, func(blow string) bool { return it.Kinds.Has(s.kinds.Number(blow)) })
-	})
-	return n >= solidPins && 12*n >= len(pins)
+	}
+	pins := g.pins[0].in.sceneAt(g.extent()).pins
+	struck := filter(pins, tellsOfBlow)
+	if len(struck) < solidPins || 12*len(struck) < len(pins) {
+		return false
+	}
+	at, names := measure(struck).centre, filter(tallyNames(struck), func(t *tally) bool { return t.name.class > plain && 3*t.whole >= len(struck) })
+	isOfIt := func(it *item) bool {
+		return tellsOfBlow(it) || !it.hasAddress() && slices.ContainsFunc(names, func(t *tally) bool { return it.has(t.name) })
+	}
+	follows := func(kind feature.Kind) bool {
+		own := filter(pins, func(it *item) bool { return it.Kind == kind })
+		return 2*count(own, isOfIt) > len(own) && 3*measure(own).centre.Distance(at) <= s.sceneM
+	}
+	return follows(a) && follows(b)
 }
 
 // tellingOnly counts the items that surely tell of one kind, and not of another.
@@ -97,4 +109,15 @@ func (g *group) cede(items []*item) *group {
 		}
 	}
 	return part
+}
+
+// dropStrayKinds leaves with no kind each large group that only some guesses give one. Its trouble is one that the lexicon lacks.
+func (s *sample) dropStrayKinds() {
+	for _, g := range s.groups {
+		members := thin(g.members())
+		sure := count(members, func(it *item) bool { return it.Kind != 0 && !it.Guessed })
+		if len(members) >= sureItems && 12*sure < len(members) && 3*count(members, func(it *item) bool { return it.Kind == g.kind }) < len(members) {
+			g.kind = 0
+		}
+	}
 }
