@@ -41,8 +41,9 @@ func (s *sample) partStrayPleas() {
 		if len(g.pins) == 0 || s.coversGround(g) {
 			continue
 		}
-		strays := filter(g.others, func(it *item) bool {
-			return s.pleadsAtPin(it) && it.spot != nil && it.certain() && it.Place.Distance(g.extent().centre) > 3*s.sceneM
+		at := g.extent()
+		strays := filter(g.members(), func(it *item) bool {
+			return s.pleadsAtPin(it) && it.spot != nil && it.certain() && it.Place.Distance(at.centre) > 3*max(s.sceneM, at.spreadM)
 		})
 		for _, scene := range areas(strays, s.sceneCell) {
 			for _, it := range scene {
