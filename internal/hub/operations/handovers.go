@@ -76,14 +76,14 @@ func (s *Service) unheardSince(now time.Time) map[string]time.Time {
 }
 
 // driftOfUncounted returns how far a cloudlet's clock may be behind. missingSince is zero unless the latest ranking lacks it.
-// Each operation's rankings begin that time anew, so one that has not followed into this operation keeps the doubt that it began with.
+// Each operation's rankings begin that time anew, so one that has not followed from one drill into the next keeps the doubt that that began with.
 func (s *Service) driftOfUncounted(cloudlet string, missingSince, now time.Time) (drift time.Duration) {
 	running, heard := s.Ledger.Operation(), missingSince.Add(-2*s.Ledger.FirstRules().Settings.Epoch())
 	if !missingSince.IsZero() {
 		drift = min(max(now.Sub(missingSince), 0)/driftShare, mostDrift)
 	}
 	hasFollowed := s.Ledger.Progress()[operation.CloudletNode(cloudlet)].Running >= running.ID
-	if !hasFollowed {
+	if all := s.Ledger.Operations(); !hasFollowed && len(all) > 1 && all[len(all)-2].Drill && running.Drill {
 		drift += running.Drift
 	}
 	if !hasFollowed || heard.Before(running.ID.Time()) {
