@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"crest/internal/model/call"
@@ -73,14 +74,55 @@ func (p *parting) takenOf(d *call.Decision) *call.Decision {
 	return &taken
 }
 
-// entryOf has some regained messages. Chosen ones are recalled from their operation, but for a denial, which has yet to fetch what else its sender left there.
-func (p *parting) entryOf(messages []*call.Quote) *call.Entry {
-	newest := slices.MaxFunc(messages, func(a, b *call.Quote) int { return a.Received.Compare(b.Received) })
-	e := &call.Entry{At: newest.Received.UTC(), Quotes: messages}
-	for _, q := range messages {
-		if p.chosen != nil && !q.DeniesDrill {
-			e.Recalls = append(e.Recalls, q.Key)
+// regainOpened brings the calls that the lost ledger's decisions have left open into the running operation. The hubs may have left them behind as closed.
+func (p *parting) regainOpened(shared uint64) error {
+	if p.kept == p.running {
+		return nil
+	}
+	isOpen := map[uint64]bool{}
+	err := p.lost.disk.eachFact(shared, p.lost.view().facts, func(_ uint64, f fact) error {
+		if f.Calls == 0 {
+			return nil
+		}
+		entry, err := p.lost.CallEntry(f.Calls)
+		for i := 0; err == nil && entry.Decision != nil && i < len(entry.Decision.Covers); i++ {
+			for _, ref := range entry.Decision.Covers[i].Seen {
+				isOpen[ref.Key] = entry.Decision.Covers[i].State != call.Closed && (p.takesMessage(ref.Key) || !p.lost.Operation().Drill)
+			}
+		}
+		return err
+	})
+	if err != nil || len(isOpen) == 0 {
+		return err
+	}
+	var lacking []*call.Quote
+	err = p.running.eachMessage(func(q *call.Quote) { delete(isOpen, q.Key) })
+	err = errors.Join(err, p.lost.eachMessage(func(q *call.Quote) {
+		if isOpen[q.Key] {
+			if lacking = append(lacking, q); p.chosen != nil {
+				p.chosen[q.Key] = true
+			}
+		}
+	}))
+	if err != nil {
+		return err
+	}
+	return p.commitMessages(lacking, true)
+}
+
+// commitMessages may recall them from their ended operation. A denial is not, since it has yet to fetch what else its sender left there.
+func (p *parting) commitMessages(messages []*call.Quote, recalls bool) error {
+	for some := range slices.Chunk(messages, quotesPerEntry) {
+		newest := slices.MaxFunc(some, func(a, b *call.Quote) int { return a.Received.Compare(b.Received) })
+		e := &call.Entry{At: newest.Received.UTC(), Quotes: some}
+		for _, q := range some {
+			if recalls && !q.DeniesDrill {
+				e.Recalls = append(e.Recalls, q.Key)
+			}
+		}
+		if _, err := p.running.AddCalls(e); err != nil {
+			return err
 		}
 	}
-	return e
+	return nil
 }

@@ -106,6 +106,9 @@ func (l *Ledger) regainOperation(parted *Ledger, o operation.Operation, trust Tr
 	if err == nil {
 		err = p.regainMessages(shared)
 	}
+	if err == nil {
+		err = p.regainOpened(shared)
+	}
 	if err != nil {
 		return decisions, err
 	}
@@ -143,12 +146,7 @@ func (p *parting) regainMessages(shared uint64) error {
 		}
 	}
 	lacking = slices.DeleteFunc(lacking, func(q *call.Quote) bool { return known[q.Key] || !p.takesMessage(q.Key) })
-	for some := range slices.Chunk(lacking, quotesPerEntry) {
-		if _, err := p.running.AddCalls(p.entryOf(some)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.commitMessages(lacking, p.chosen != nil)
 }
 
 // messagesAfter returns the messages that came after so many facts. Those that the operation began with are the last one's.

@@ -197,29 +197,39 @@ func TestADrillsRealVictimsComeBackFromAPartedLedger(t *testing.T) {
 	})
 }
 
-func TestADecisionOnACarriedCallComesBackThoughItsOperationIsPurged(t *testing.T) {
-	s := &sides{t: t, dirs: [2]string{t.TempDir(), t.TempDir()}, epoch: lt.Epoch}
-	s.open(lostSide)
-	s.open(keptSide)
-	s.rank(lostSide, keptSide)
-	at := lt.During(s.epoch)
-	var pleas, decisions []*call.Entry
-	for i, name := range []string{"carried", "left behind"} {
-		origin := report.OriginID{Producer: "p0", Boot: 1, Counter: uint64(i + 1)}
-		plea := call.Call{Key: call.KeyOf(origin), Origin: origin, Seq: origin.Counter, Received: at}
-		d := &call.Decision{By: "ops", Note: name, Effect: call.Effect{Key: uint64(i + 1)}}
-		d.Add(call.Cover{State: call.Acknowledged}, call.Ref{Key: plea.Key})
-		pleas, decisions = append(pleas, &call.Entry{At: at, Quotes: []*call.Quote{call.QuoteOf("p0", plea)}}), append(decisions, &call.Entry{At: at, Decision: d})
-		must(s.on(lostSide, keptSide).AddCalls(pleas[i]))
-	}
-	for _, e := range decisions {
-		must(s.on(lostSide).AddCalls(e))
-	}
-	s.begin(false, keptSide)
-	must(s.on(keptSide).AddCalls(pleas[0]))
-	must(0, s.on(keptSide).Purge(0, "Ana", lt.During(s.epoch)))
-	must(s.on(keptSide).Regain(s.ledgers[lostSide]))
-	if held, _ := traces(s.ledgers[keptSide]); !slices.Contains(held, "carried") || slices.Contains(held, "left behind") {
-		t.Errorf("the next operation holds %q", held)
-	}
+// The kept side has ended a real operation, and may have purged it. A call that the lost side has last left open is in the next one, with those
+// decisions. So is any decision on a call that was carried. Nothing else of a purged operation comes back.
+func TestWhatAPartedLedgerLeftOpenOutlastsItsOperation(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(rt *rapid.T) {
+		s := &sides{t: t, dirs: [2]string{t.TempDir(), t.TempDir()}, epoch: lt.Epoch}
+		s.open(lostSide)
+		s.open(keptSide)
+		defer func() { s.ledgers[lostSide].Close(); s.ledgers[keptSide].Close() }()
+		s.rank(lostSide, keptSide)
+		at, origin := lt.During(s.epoch), report.OriginID{Producer: "p0", Boot: 1, Counter: 1}
+		plea := &call.Entry{At: at, Quotes: []*call.Quote{call.QuoteOf("p0", call.Call{Key: call.KeyOf(origin), Origin: origin, Seq: 1, Text: "plea", Received: at})}}
+		sidesWithIt := rapid.IntRange(1, 2).Draw(rt, "sides that have the plea")
+		must(s.on([]int{lostSide, keptSide}[:sidesWithIt]...).AddCalls(plea))
+		states := rapid.SliceOfN(rapid.SampledFrom([]call.State{call.Open, call.Acknowledged, call.Closed}), 1, 3).Draw(rt, "states")
+		for i, state := range states {
+			d := &call.Decision{By: "ops", Note: "note", Effect: call.Effect{Key: uint64(i + 1)}}
+			d.Add(call.Cover{State: state}, call.Ref{Key: call.KeyOf(origin)})
+			must(s.on(lostSide).AddCalls(&call.Entry{At: at, Decision: d}))
+		}
+		s.begin(false, keptSide)
+		isCarried, isPurged := sidesWithIt == 2 && rapid.Bool().Draw(rt, "carried"), rapid.Bool().Draw(rt, "purged")
+		if isCarried {
+			must(s.on(keptSide).AddCalls(plea))
+		}
+		if isPurged {
+			must(0, s.on(keptSide).Purge(0, "Ana", lt.During(s.epoch)))
+		}
+		must(s.on(keptSide).Regain(s.ledgers[lostSide]))
+		held, _ := traces(s.ledgers[keptSide])
+		isOwed := isCarried || states[len(states)-1] != call.Closed
+		if isWhole := slices.Contains(held, "plea") && strings.Count(fmt.Sprint(held), "note") == len(states); isOwed && !isWhole || !isOwed && isPurged && len(held) > 0 {
+			rt.Errorf("the next operation holds %q", held)
+		}
+	})
 }
