@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )
 
@@ -99,7 +100,12 @@ func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) er
 	if err != nil {
 		return err
 	}
+	ids, idsRepeat := map[report.Key]bool{}, false
 	err = s.items(ctx, p, func(it *item) error {
+		if s.hasRemarks {
+			id := report.IDKey(report.Plain(it.ID))
+			idsRepeat, ids[id] = idsRepeat || ids[id], true
+		}
 		if err := it.findPhotos(o.Folder); err != nil && !o.OnlyReads {
 			p.bad(it.At, err)
 			return nil
@@ -109,7 +115,7 @@ func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) er
 		_, err := out.Write(append(it.preview(), '\n'))
 		return err
 	})
-	if err == nil && !o.OnlyReads && s.hasRemarks {
+	if err == nil && !o.OnlyReads && idsRepeat {
 		err = s.rehearseNotes(ctx, p)
 	}
 	_, incomplete := p.finish()
