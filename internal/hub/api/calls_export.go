@@ -98,9 +98,8 @@ func (s *server) keepScenes(r *http.Request, q callsQuery) ([]callsQuery, error)
 	if err != nil || chosen.Show == calls.AllScenes && chosen.Team == "" {
 		return []callsQuery{q}, err
 	}
-	ids, regrouped, err := s.Calls.CallsOfScenes(chosen, q.since)
-	also := q.Also
-	q.Also = func(row *calls.Row) bool { return ids[row.ID] && (also == nil || also(row)) }
+	var regrouped []uint64
+	q.Among, regrouped, err = s.Calls.CallsOfScenes(chosen, q.since)
 	queries := []callsQuery{q}
 	for q.regrouped = range slices.Chunk(regrouped, mostCalls) {
 		q.After = ""

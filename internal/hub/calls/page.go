@@ -92,6 +92,8 @@ type Query struct {
 	Rules     *rules.Rules
 	// InEvent, unless nil, keeps the rows that may be of an event, by the one that their cloudlet gave, or 0, and their position, or nil.
 	InEvent func(event uint64, at *geo.Point) bool
+	// Among, unless nil, has the numbers of the only rows to keep.
+	Among map[uint64]bool
 	// Also, unless nil, has the last word on each row that is left.
 	Also  func(*Row) bool
 	Order Order
@@ -131,6 +133,9 @@ func (x index) fits(q *Query, r *row) bool {
 }
 
 func (q *Query) keeps(l *listing) bool {
+	if q.Among != nil && !q.Among[l.Row] {
+		return false
+	}
 	switch {
 	case q.Kind != "" && l.Kind != q.Kind, !q.Search.finds(l.Words):
 		return false

@@ -1,19 +1,19 @@
 package calls
 
-// CallsOfScenes returns the IDs of the rows in all the scenes that a query chooses, on whichever page.
+// CallsOfScenes returns the numbers of the rows in all the scenes that a query chooses, on whichever page.
 // Unless since is nil, regrouped has the rows of every scene that may have changed after that Counts.Version.
-func (r *Register) CallsOfScenes(q SceneQuery, since *uint64) (ids map[string]bool, regrouped []uint64, _ error) {
+func (r *Register) CallsOfScenes(q SceneQuery, since *uint64) (chosen map[uint64]bool, regrouped []uint64, _ error) {
 	keeps := q.keeper()
 	err := r.view(func(x index) error {
 		return r.withScenes(x, func(g *grouping) error {
-			ids, regrouped = map[string]bool{}, nil
+			chosen, regrouped = map[uint64]bool{}, nil
 			if g.isPartial && q.Team == "" && (q.Show == AllScenes || q.Show == Unowned) { // a file has no way to say so
 				return ErrBehind
 			}
 			for _, s := range q.Show.arrange(g.order) {
 				if keeps(&s) {
 					for _, m := range s.Members {
-						ids[m.ID] = true
+						chosen[m.Row] = true
 					}
 				}
 			}
@@ -23,7 +23,7 @@ func (r *Register) CallsOfScenes(q SceneQuery, since *uint64) (ids map[string]bo
 			return nil
 		})
 	})
-	return ids, regrouped, err
+	return chosen, regrouped, err
 }
 
 func (g *grouping) regroupedAfter(version uint64) (rows []uint64) {
