@@ -9,4 +9,4 @@
 - **Cause:** Only the end of a drill asked which messages were real. It asked of each message alone, and only of the cloudlet that had delivered it.
 - **Fix:** The ledger has one test, `RealInTheDrill`, which also asks whether the sender's own cloudlet ever followed. Rows and scenes get `real` and a first reason from it, and lose their marks of an exercise. The drill's end keeps all that a real caller has written, and the decisions on it.
 - **Tests:** `outage.TestAPleaIsRealUntilItsFormSaysOtherwise`, `TestARealCallersLaterWordsOutlastADrill`, `TestAPleaFromAFormThatNeverHeardOfADrillIsRealInABundleToo`.
-- **Not done:** A cut-off site's own board does not mark it. A drill's export gives its line both `exercise` and `real`.
+- **Not done:** A cut-off site's own board does not mark it.
