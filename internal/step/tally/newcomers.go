@@ -48,7 +48,7 @@ func (s Sum) Newcomers(earlier uint64) (reporters, score uint64) {
 	reporters, score = s.Reporters-s.Repeaters, s.Score-s.RepeatScore
 	roamed := min(s.Moved, s.Repeaters)
 	// Someone who corrects at two cloudlets is two Roamers, until the first of those hears of the second.
-	if earlier > 0 && s.Roamers > earlier {
+	if earlier > 0 && s.Roamers > 2*earlier {
 		roamed = max(roamed, s.Roamers-earlier)
 	}
 	if roamed > 0 {
