@@ -24,8 +24,7 @@ func (d *draft) noteShared(s *sample, next []*prior) {
 		}
 		for i, known := range e.Names {
 			own, others := s.usesOf(filter(byKey[known.Key], inReach), p.heir)
-			isOnlyWords := !s.around(p.heir).isNoisy && len(byKey[known.Key]) > 0 && !slices.ContainsFunc(byKey[known.Key], func(n *name) bool { return n.class > plain || n.isCode() })
-			e.Names[i].Shared = isOnlyWords || 2*others > own || known.Shared && (4*others >= own || !d.mayLose(p))
+			e.Names[i].Shared = 2*others > own || known.Shared && (4*others >= own || !d.mayLose(p))
 		}
 		p.next = &e
 		return true
