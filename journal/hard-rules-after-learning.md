@@ -56,15 +56,14 @@ The state's peak was scored once, just before the last two changes, and was leve
 
 ## What is left
 
-- `wide/id_turns_into_another_event` still fails with `SEED=13764`: two of 34 heavy IDs go from an outage at a grocery to looting there. The rule against a change of trouble spares a kind that the entry already lists as a main one, which is the likely way through. The mark is `id-turns-into-another-trouble`.
 - The generator does not yet make these stories.
 
 ## What the rules broke
 
 A model tester then found twelve faults in the rules. Most are mended: see [pleas' towns](bugs/bug-plea-loses-its-town.md) and [bare reports](bugs/bug-bare-reports-go-elsewhere.md).
-Five stay, each with a marked test in `test/events/open_rules_test.go`. For each, the choice was to undo its rule or keep it, and the older bug was the worse. No mend of these five was built.
+Five stayed at first. For each, the choice was to undo its rule or keep it, and the older bug was the worse. They were [mended later](exceptions-to-the-hard-rules.md).
 
-| Mark | What goes wrong | Why the rule stays |
+| Mark | What goes wrong | Why the rule stayed |
 |---|---|---|
 | `later-fire-counts-for-the-last` | While a fire's pins are in the window, a later fire's bare reports count for it | A gap in the pins is no proof that it has ended, and `TestMoreReportsOfAnEventNeverLowerItsScore` requires such reports to join. Without the rule they count for nothing |
 | `far-shelter-burns-twice` | "The shelter is on fire" makes a second row at the cloudlet, if the shelter that others pin is elsewhere | Without it, a fire in the cloudlet's own shelter hides in the town's other fire. The hub cannot tell that the pinned reports say "shelter" too |

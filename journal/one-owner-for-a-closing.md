@@ -29,6 +29,9 @@ A bound on all repeaters would have needed no new field, and was not built: repe
 Kept for good, the number made the state of 281 closings 6,094 bytes, against a test's limit of 4,096. So it is dropped once the closing has left the window and 100 rulings have followed.
 Such a closing, one of an earlier release, or one of an event that no ranking had, has no such number, and a crowd of correctors does not lift it. Nor does one at a cut-off site's own board.
 
+**A lower bar was tried,** for `correctors-leave-event-closed`: "Let correctors lift a closing once they outnumber its reporters". The marked test then passed. But in `TestACrowdThatIsKnownOnlyByCorrectionsBringsAClosedEventBack`,
+earlier reporters who had each corrected at two cloudlets brought their resolved fire back. Four such people and eight new ones send the hub the same sums, so it was undone, and the bug stays.
+
 ## What a closing's state is
 
 The step kept each part's trial. The ledger and the incidents each matched the words of its notes, and the incidents worked out again which merges and splits a commander had seen.

@@ -252,3 +252,25 @@ func TestAnIDNeverTurnsIntoAnUnrelatedTroubleAtItsBuilding(t *testing.T) {
 		}
 	})
 }
+
+func TestAFireKeepsItsRowBesideAFarHeavierNeed(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.say(30, "Fire at Tupelo Motel", within(30, origin))
+	fire := s.rank().Events[0]
+	for range 3 {
+		s.say(60, "No drinking water at Tupelo Motel|No power at Tupelo Motel|We need food at Tupelo Motel", within(30, origin))
+		s.say(2, "Fire at Tupelo Motel", within(30, origin))
+		if r := s.rank(); !slices.ContainsFunc(r.Events, func(e ranking.Event) bool { return e.ID == fire.ID && e.Kind == fire.Kind }) {
+			t.Fatalf("the fire was %s, and %s", fire.ID, brief(r))
+		}
+	}
+}
+
+func TestAFewGuessesGiveAnUnknownTroubleNoKind(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.say(40, "Zorblat at Tupelo Pharmacy", within(30, origin))
+	s.say(12, "The wind at Tupelo Pharmacy, it came down|It is shaking at Tupelo Pharmacy", within(30, origin))
+	s.want(s.after(2), "other", 52)
+}

@@ -14,11 +14,11 @@
 //     grouped by name (unpinned.go), and small groups join the events that they tell of (adopt.go).
 //
 // Linking then gives the reports that no pin places to their events, across a whole region (link.go).
-// Four rules come last, and hold whatever the odds have said (troubles.go, households.go, streets.go, sites.go).
+// Some rules come last, and hold whatever the odds have said (troubles.go, households.go, streets.go, shelters.go, sites.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
-// another's reports unannounced (transfers.go, counted.go), or takes a far scene's (namesakes.go).
+// another's reports unannounced (transfers.go, counted.go), or takes a far scene's (namesakes.go). No trouble takes another's ID (usurpers.go).
 // All arithmetic is in integers, and nothing depends on the order of a map or of goroutines.
 //
 // # What is one event
@@ -29,16 +29,21 @@
 //     own row. So do the injured at a building that lacks water.
 //   - Two unrelated troubles stay apart, however many reports mention both, if each has eight reports that tell only of it, and a
 //     sixth as many as the other. Two that both cover ground need only three each. At one scene, that leaves out needs, and two
-//     kinds that are both related to a third.
+//     kinds that are both related to a third. A crash or a blast is one event with the fire, leak or blockage on its spot that goes by its name.
+//   - A group that only some guesses give a kind has none.
 //   - Households stay apart if they give different addresses, or are each in danger. Pinned pleas in different places are not
-//     joined by a name that is no landmark's or address, such as a chain store's.
+//     joined by a name that is no landmark's or address, such as a chain store's. Four or more in one town who tell of "a child" or the like at such
+//     a name are one event, unless they speak of a home, the name has more witnesses at one scene, or other towns use it.
+//   - "The shelter is on fire", with no pin, is at its cloudlet. It joins a shelter elsewhere in town if six witnesses, and a third as
+//     many, pin that with the same words at that cloudlet, and nobody at the cloudlet sees the fire or is caught in it.
 //   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters
 //     of that kind's placed reports there. If there is none, they make an event at the cloudlet, good to 2 km. They do not if they are
 //     under a quarter of that kind's reports there, or fewer than those of other towns' events, or if three other kinds there
 //     each have half as many, as at a shelter. The trapped and the hurt
 //     join no other place's event so. An event over 5 km off takes no more than it has placed reports there, and closed reports
 //     draw none. The event at the cloudlet has no position if a sixth as many there, and three, tell of other towns' events.
-//     It gets no ID or owner from an event that was placed elsewhere.
+//     Such reports join no named building's fire if they tell of a house, or began after half a window's silence.
+//     Their event gets no ID or owner from an event that was placed elsewhere.
 //
 // A pin whose error is over twice `scene_m` is coarse.
 //
@@ -103,10 +108,11 @@
 //     sampled.
 //   - When another trouble matches a waning event, it gets its own ID. Until an event is as heavy as at its height, it takes no
 //     kind that it lacked then, unless that is its cause. However heavy an unrelated trouble is, it gets no ID whose reports
-//     surely tell of another.
+//     surely tell of another. Only casualties, and what a crash or a blast brings, may rename an event or be renamed.
 //   - When witnesses pin its name somewhere else, that is another event. Once three senders have pinned an event, its ID stays on
 //     ground that connects with theirs, and it merges with an event on other ground only by a ruling. Once all its reports are from
-//     other towns' cloudlets, and none places itself there, they are another event.
+//     other towns' cloudlets, and none places itself there, they are another event. They are not if they name its bridge or dam from
+//     within 30 km, or a quarter of the places that their cloudlet hears of are in its town.
 //   - When the lexicon or gazetteer changes, the event follows its reports. If two events merge, and loading the old file does
 //     not separate them, a split by name does.
 //   - When a merge or an alias is undone, the old IDs return, unless pins have since shown that the alias was right, or a
