@@ -6,6 +6,6 @@
 
 **Cause.** Grouping joined the two, and `partHazards` rightly took the fire out again. It then found new heirs only for the events whose heir had been the whole. The rule against a change of trouble had just left the fire with none.
 
-**Fix.** `partFrom` also finds an heir for each event without one that has reports in the part.
+**Fix.** `partFrom` finds the heir of every event with reports in the part. My first form did so only for those with no heir, and the test showed the ID going to six reports next door.
 
 **Test.** `events.TestAFireKeepsItsRowBesideAFarHeavierNeed`. That seed's top 25 is level with 21001be6 again.

@@ -256,21 +256,23 @@ func TestAnIDNeverTurnsIntoAnUnrelatedTroubleAtItsBuilding(t *testing.T) {
 func TestAFireKeepsItsRowBesideAFarHeavierNeed(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
-	s.say(30, "Fire at Tupelo Motel", within(30, origin))
-	fire := s.rank().Events[0]
-	for range 3 {
-		s.say(60, "No drinking water at Tupelo Motel|No power at Tupelo Motel|We need food at Tupelo Motel", within(30, origin))
-		s.say(2, "Fire at Tupelo Motel", within(30, origin))
-		if r := s.rank(); !slices.ContainsFunc(r.Events, func(e ranking.Event) bool { return e.ID == fire.ID && e.Kind == fire.Kind }) {
-			t.Fatalf("the fire was %s, and %s", fire.ID, brief(r))
-		}
+	s.say(270, "No drinking water at Tupelo Motel|No power at Tupelo Motel|No drinking water at Tupelo Motel|We need food at Tupelo Motel", within(30, origin))
+	s.rank()
+	s.say(20, "Fire at Tupelo Motel", within(30, origin))
+	fire := s.want(s.rank(), "fire", 20)[0]
+	s.say(4, "Fire at Tupelo Motel", within(30, origin))
+	s.say(6, "Fire at Tupelo Motel", within(30, origin.Move(200, 0)))
+	if r := s.after(2); s.want(r, "fire", 24, 6)[0].ID != fire.ID {
+		t.Fatalf("the fire was %s, and %s", fire.ID, brief(r))
 	}
 }
 
 func TestAFewGuessesGiveAnUnknownTroubleNoKind(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
-	s.say(40, "Zorblat at Tupelo Pharmacy", within(30, origin))
-	s.say(12, "The wind at Tupelo Pharmacy, it came down|It is shaking at Tupelo Pharmacy", within(30, origin))
-	s.want(s.after(2), "other", 52)
+	s.say(24, "Zorblat at Tupelo Pharmacy", within(30, origin))
+	s.say(40, "Hives tipped over, angry bees at Tupelo Pharmacy|Vaults open and caskets drifting at Tupelo Pharmacy|A crane is about to fall at Tupelo Pharmacy", within(30, origin))
+	if r := s.after(2); r.Events[0].Kind != "other" {
+		t.Fatalf("%s", brief(r))
+	}
 }

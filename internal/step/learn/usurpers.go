@@ -55,7 +55,7 @@ func (d *draft) partUsurpers(s *sample, priors []*prior) {
 	}
 }
 
-// partFrom makes a group of some of g's members, and finds the heirs of g's events again. One of those may have had none,
+// partFrom makes a group of some of g's members, and finds the heirs of g's events again. One of those may have had another or none,
 // since the whole was of another trouble.
 func (s *sample) partFrom(g *group, items []*item, priors []*prior) *group {
 	part := gatherGroup(items)
@@ -66,7 +66,7 @@ func (s *sample) partFrom(g *group, items []*item, priors []*prior) *group {
 	s.score(part)
 	sortDown(s.groups, func(g *group) int64 { return g.score })
 	for _, p := range priors {
-		if p.heir == g || p.heir == nil && slices.ContainsFunc(p.items, func(it *item) bool { return it.group == part }) {
+		if p.heir == g || slices.ContainsFunc(p.items, func(it *item) bool { return it.group == part }) {
 			p.heir, p.share = nil, nil
 			p.findHeir(s)
 		}
