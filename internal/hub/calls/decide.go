@@ -88,10 +88,10 @@ func (x index) entryOf(decisionKey uint64) (n uint64) {
 	return n
 }
 
-// permit may refuse a decision that is no retry, by the index that its effect is worked out from.
-type permit func(index) error
+// permit may refuse a decision that is no retry, by the index that its effect is worked out from. It may set its Beside.
+type permit func(index, *call.Decision) error
 
-func allowAny(index) error { return nil }
+func allowAny(index, *call.Decision) error { return nil }
 
 // ruleOnce takes a decision that has its Key.
 func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time, allow permit) (Outcome, error) {
@@ -106,7 +106,7 @@ func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time, 
 	if errors.Is(err, errAhead) {
 		return Outcome{}, ErrMissed
 	} else if err == nil {
-		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d, Basis: basis})
+		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d, Basis: basis, Beside: d.Beside})
 	}
 	if err != nil && !errors.Is(err, errRepeated) {
 		return Outcome{}, err
@@ -153,7 +153,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time, 
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
 		}
-		if err := cmp.Or(allow(x), x.check(d)); err != nil {
+		if err := cmp.Or(allow(x, d), x.check(d)); err != nil {
 			return err
 		}
 		if onlyOwner := d.State == "" && d.Undo == 0; onlyOwner { // it must not undo what overtakes it
@@ -353,7 +353,7 @@ func (s *sorter) decide(e *call.Entry) {
 	case e.Again && s.get(key(decisionsTable, d.Key)) != nil: // a cut-off node may get one in parts
 		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Key: d.Key, Changed: s.mark(d)})
 	default:
-		s.apply(d, !e.Again && !s.admits(d))
+		s.apply(d, !e.Again && (!s.admits(d) || s.hasOtherTeam(e.Beside, d.Owner)))
 	}
 }
 

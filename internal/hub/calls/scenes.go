@@ -309,13 +309,13 @@ func (rules SceneRules) known(x index, rows []call.Sight) []string {
 // RuleOnScene is RuleOnAll. Its error may also be ErrNotCrews or a SecondTeamError.
 func (r *Register) RuleOnScene(ctx context.Context, d call.Decision, rows []call.Sight, rules SceneRules, at time.Time) (Coverage, error) {
 	assigns := d.Owner != nil && *d.Owner != ""
-	return r.ruleOnAll(ctx, d, rows, at, func(x index) error {
+	return r.ruleOnAll(ctx, d, rows, at, func(x index, made *call.Decision) error {
 		if !assigns && rules.Crew == "" {
 			return nil
 		}
 		return r.withScenes(x, func(g *grouping) error {
 			if assigns {
-				return g.checkTeams(x, rows, append(rules.known(x, rows), *d.Owner))
+				return g.checkTeams(x, made, rows, append(rules.known(x, rows), *d.Owner))
 			}
 			return g.checkCrew(x, rows, rules.Crew)
 		})
@@ -325,20 +325,21 @@ func (r *Register) RuleOnScene(ctx context.Context, d call.Decision, rows []call
 // RuleOnCall is Rule. Its error is a SecondTeamError if a row's new owner would join a team other than its last one and those in despite.
 func (r *Register) RuleOnCall(ctx context.Context, d call.Decision, despite []string, at time.Time) (Outcome, error) {
 	d.Key = keyOf(&d)
-	return r.ruleOnce(ctx, d, at, func(x index) error {
+	return r.ruleOnce(ctx, d, at, func(x index, made *call.Decision) error {
 		owner, _ := chargeOf(x.decisionsOn(x.rowByID(hashOf(d.ID))))
 		if d.Owner == nil || *d.Owner == "" || scene.SameTeam(*d.Owner, owner) {
 			return nil
 		}
 		return r.withScenes(x, func(g *grouping) error {
-			return g.checkTeams(x, []call.Sight{{ID: d.ID}}, append([]string{owner, *d.Owner}, despite...))
+			return g.checkTeams(x, made, []call.Sight{{ID: d.ID}}, append([]string{owner, *d.Owner}, despite...))
 		})
 	})
 }
 
-// checkTeams refuses rows at or near whose place there is a team that is not among some.
-func (g *grouping) checkTeams(x index, rows []call.Sight, known []string) error {
+// checkTeams refuses rows at or near whose place there is a team that is not among some. It sets a decision's Beside.
+func (g *grouping) checkTeams(x index, d *call.Decision, rows []call.Sight, known []string) error {
 	var others []string
+	var own []*scene.Scene
 	checked := map[*scene.Scene]bool{nil: true}
 	for _, seen := range rows {
 		named := x.rowByID(hashOf(seen.ID))
@@ -349,7 +350,7 @@ func (g *grouping) checkTeams(x index, rows []call.Sight, known []string) error 
 		if checked[s] {
 			continue
 		}
-		checked[s] = true
+		checked[s], own = true, append(own, s)
 		for _, there := range append([]*scene.Scene{s}, g.set.Nearby(s, true)...) {
 			for _, team := range there.Teams {
 				if !slices.ContainsFunc(known, func(other string) bool { return scene.SameTeam(team, other) }) {
@@ -361,7 +362,45 @@ func (g *grouping) checkTeams(x index, rows []call.Sight, known []string) error 
 	if len(others) > 0 {
 		return &SecondTeamError{others}
 	}
+	d.Beside = g.unownedAround(own, rows)
 	return nil
+}
+
+// mostBeside bounds an entry. Two teams that are sent at once to a place of more rows may both be confirmed, and the scene then shows both.
+const mostBeside = 200
+
+// unownedAround returns the rows without a team in some scenes and then near them, but for some.
+func (g *grouping) unownedAround(own []*scene.Scene, but []call.Sight) (ids []string) {
+	isListed := map[string]bool{}
+	for _, seen := range but {
+		isListed[seen.ID] = true
+	}
+	add := func(scenes []*scene.Scene) {
+		for _, s := range scenes {
+			for _, m := range s.Members {
+				if m.Owner == "" && !isListed[m.ID] && len(ids) < mostBeside {
+					ids, isListed[m.ID] = append(ids, m.ID), true
+				}
+			}
+		}
+	}
+	add(own)
+	for i := 0; i < len(own) && len(ids) < mostBeside; i++ {
+		add(g.set.Nearby(own[i], false))
+	}
+	return ids
+}
+
+// hasOtherTeam reports whether any of some rows has another owner than a team. Scenes depend on each hub's rules of the moment, but this is the same at all.
+func (x index) hasOtherTeam(ids []string, team *string) bool {
+	return team != nil && slices.ContainsFunc(ids, func(id string) bool {
+		r := x.rowByID(hashOf(id))
+		if r == nil {
+			return false
+		}
+		owner, _ := chargeOf(x.decisionsOn(r))
+		return owner != "" && !scene.SameTeam(owner, *team)
+	})
 }
 
 func (g *grouping) checkCrew(x index, rows []call.Sight, crew string) error {

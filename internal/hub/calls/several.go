@@ -38,7 +38,7 @@ func (r *Register) ruleOnAll(ctx context.Context, d call.Decision, rows []call.S
 			one, named := d.On(seen), x.rowByID(hashOf(seen.ID))
 			return x.check(one) != nil || r.isDoubted(ctx, named, one)
 		})
-		return allow(x)
+		return allow(x, &call.Decision{})
 	})
 	if err != nil {
 		return c, err

@@ -44,6 +44,8 @@ type Decision struct {
 	Resent bool `json:"resent,omitempty"`
 	// Attempt, unless "", is the same in each retry of one request.
 	Attempt string `json:"-"`
+	// Beside is for its Entry.
+	Beside []string `json:"-"`
 	// SeenOf, unless nil, names the journal that Seen counts in.
 	SeenOf *uint64 `json:"-"`
 	// OpensUnseen is set as an entry of format 8 or before is read. Those formats let a reopening pass over later messages.

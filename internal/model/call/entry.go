@@ -61,6 +61,8 @@ type Entry struct {
 	Decision *Decision      `json:"decision,omitempty"`
 	// Basis counts the entries that the Decision was worked out from. Only a later one can have it refused.
 	Basis uint64 `json:"basis,omitempty"`
+	// Beside has the rows at or near the place of an assignment that had no team. It is refused if one has got another team meanwhile.
+	Beside []string `json:"beside,omitempty"`
 	// Again means that the Decision was made in another history, so the versions that it names are not checked.
 	Again bool `json:"again,omitempty"`
 	// Warrant is that of the Decision's request. The ledger checks it, and does not store it.
