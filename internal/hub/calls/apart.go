@@ -22,7 +22,7 @@ func (r *Register) CopyTo(dir string) error {
 // Admits reports whether a decision would take effect if it were the journal's next entry.
 func (r *Register) Admits(ctx context.Context, d *call.Decision) (admits bool, _ error) {
 	err := r.viewWhole(ctx, func(x index) error {
-		admits = x.admits(d)
+		admits = x.admits(d, d.Beside)
 		return nil
 	})
 	return admits, err

@@ -196,12 +196,12 @@ func (x index) check(d *call.Decision) error {
 	return nil
 }
 
-// admits reports whether a prepared decision still holds: its row passes the check, and no colleague has overtaken it on another of its rows.
-func (x index) admits(d *call.Decision) bool {
+// admits reports whether a prepared decision still holds: its row passes the check, and no colleague has overtaken it on another of its rows, or beside them.
+func (x index) admits(d *call.Decision, beside []string) bool {
 	seemsToHaveSeenIt := func(other scene.Mark) bool { // Another hub's clock can be ahead.
 		return !other.Apart && d.Site == "" && other.Restored == d.Restored && d.Order <= other.After && other.After < other.Order
 	}
-	if x.check(d) != nil {
+	if x.check(d) != nil || x.hasOtherTeam(beside, d.Owner) {
 		return false
 	} else if onOneRow := d.Through == 0; onOneRow {
 		bearer := x.rowByID(hashOf(d.ID)).Bearer
@@ -353,7 +353,7 @@ func (s *sorter) decide(e *call.Entry) {
 	case e.Again && s.get(key(decisionsTable, d.Key)) != nil: // a cut-off node may get one in parts
 		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Key: d.Key, Changed: s.mark(d)})
 	default:
-		s.apply(d, !e.Again && (!s.admits(d) || s.hasOtherTeam(e.Beside, d.Owner)))
+		s.apply(d, !e.Again && !s.admits(d, e.Beside))
 	}
 }
 

@@ -12,13 +12,13 @@ import (
 // overtaken has something happen just before its next decision is committed.
 type overtaken struct {
 	Journal
-	by func()
+	by func(*call.Decision)
 }
 
 func (j *overtaken) AddCalls(e *call.Entry) (uint64, error) {
 	if by := j.by; by != nil && e.Decision != nil {
 		j.by = nil
-		by()
+		by(e.Decision)
 	}
 	return j.Journal.AddCalls(e)
 }
@@ -37,7 +37,12 @@ func TestOfTwoTeamsThatAreSentToOnePlaceAtOnceOneIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			first, none := newDesk(t), &rules.Rules{}
 			first.deliver(first.from("ana", 0, func(m *call.Call) { m.House = "12 elm" }), first.from("ben", c.metres, func(m *call.Call) { m.House = c.house }))
-			journal := &overtaken{Journal: first.book, by: func() { check(first.rule(1, call.Decision{Owner: new("Boat 3")})) }}
+			journal := &overtaken{Journal: first.book, by: func(late *call.Decision) {
+				check(first.rule(1, call.Decision{Owner: new("Boat 3")}))
+				if goesHome := check(first.Admits(t.Context(), late)); goesHome != (c.want == nil) {
+					t.Errorf("a site would send it home: %t", goesHome)
+				}
+			}}
 			second := check(Open(t.TempDir(), journal))
 			followed := make(chan error)
 			go func() { followed <- second.Follow(t.Context()) }()

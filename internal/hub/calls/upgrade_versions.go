@@ -84,7 +84,7 @@ func (u upgrade) decideByEffect(e *call.Entry) {
 	if d := e.Decision; u.format >= format8 || e.Again || d.Notice != nil {
 		u.sorter.decide(e)
 	} else {
-		fails := u.checkState(d) != nil || u.format > format6 && !u.admits(d)
+		fails := u.checkState(d) != nil || u.format > format6 && !u.admits(d, nil)
 		u.apply(d, fails && u.wasOvertaken(d))
 	}
 }
