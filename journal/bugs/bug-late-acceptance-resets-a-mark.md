@@ -5,4 +5,4 @@
 - **Cause.** The ledger took an acceptance for a repeat only until the cloudlet had a new mark.
 - **Fix.** It is also a repeat while the latest ranking counts the cloudlet, and no forfeit or refused log has been saved since. The request's own time cannot tell, since the paused hub stamps it when it wakes.
 - **Test:** `ledger.TestAnAcceptanceThatComesAgainSparesACloudletThatCountsAgain`.
-- **Left.** A request that is delayed until after a second loss accepts that one. A request does not name the loss that it means.
+- **Later.** A request that was delayed until after a second loss accepted that one. `crest accept-loss` now says how many of the cloudlet's acceptances it has seen, and the ledger refuses a new one if there are others (`ledger.TestAnAcceptanceThatWasHeldUpAcceptsNoSecondLoss`). An ID for each request was rejected: it misses an operator who runs the command again. A program that omits `follows` has no such guard.
