@@ -276,8 +276,7 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	if !w.vouched() && !w.mirrored && !w.migrated {
 		saved.Inherited = saved.Head
 	}
-	hasLostIt := w.isNew() && !w.readOnly && !w.migrated && saved.Head > 0
-	if (w.copied() || hasLostIt) && !w.mirrored {
+	if w.copied() && !w.mirrored {
 		slog.Error("the witness is a copy, or was copied back, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
 		saved.Astray.addUnknown(saved.Head)
 		missing = true
