@@ -9,3 +9,5 @@ At the next start, the cloudlet reads the same bytes in both, and no node that i
 A mirror that returns with those reports brings them back.
 
 **Test:** `store.TestAFolderThatIsCopiedBackWithoutItsWitnessIsDoubted`, marked as open. Its control keeps the witness.
+
+**Tried, and undone** ("Doubt a log that has reports and no witness"). Taking every missing witness for a loss makes that test pass, and fails `TestAFolderThatMovesWithoutItsWitnessIsNotDoubted`. No way to move a cloudlet would be left but `crest accept-loss`, and one whose witness is on a volatile disk would leave the rankings at every boot. The image of a disk would still pass.
