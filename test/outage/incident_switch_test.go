@@ -14,10 +14,11 @@ func TestACarriedIncidentKeepsItsTeamAndGetsItsEventBack(t *testing.T) {
 	ids := r.ranked(market, depot)
 	r.request(http.MethodPost, "/v1/incidents/"+ids[0], `{"status": "assigned", "owner": "Engine 4", "note": "Use the north gate", "by": "Sector 4"}`)
 	r.settled()
+	read := get[incident.Incident](r, "/v1/incidents/"+ids[0]).Version
 	for _, name := range []string{"second", "third"} {
 		r.crest("operation", "start", name, "--carry")
 		r.wantText("/v1/incidents/"+ids[0], "Use the north gate")
-		if all := get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents; len(all) != 1 || all[0].Status != incident.Assigned || all[0].Owner != "Engine 4" {
+		if all := get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents; len(all) != 1 || all[0].Status != incident.Assigned || all[0].Owner != "Engine 4" || all[0].Version != read {
 			t.Fatalf("the %s operation has the incidents %+v", name, all)
 		}
 	}

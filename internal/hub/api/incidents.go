@@ -241,7 +241,7 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 	in, err := s.findIncident(r.PathValue("id"))
 	if err == nil {
 		// It must follow all that its author saw, although the hubs' clocks differ a little.
-		h.Events, h.At = in.Events, slices.MaxFunc([]time.Time{act.At, in.History[in.Version-1].At.Add(time.Microsecond)}, time.Time.Compare)
+		h.Events, h.At = in.Events, slices.MaxFunc([]time.Time{act.At, in.History[len(in.History)-1].At.Add(time.Microsecond)}, time.Time.Compare)
 	} else if d, known := s.describeEvent(r.PathValue("id")); known && *cmp.Or(asked.Pinned, new(false)) {
 		h.Events, h.About = []string{r.PathValue("id")}, &incident.Subject{Description: d}
 	} else {

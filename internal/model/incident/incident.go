@@ -59,6 +59,8 @@ type Subject struct {
 	ranking.Description
 	// Text is the responder's.
 	Text string `json:"text,omitempty"`
+	// EarlierSteps counts those of its history that an ended operation has kept.
+	EarlierSteps int `json:"earlier_steps,omitempty"`
 }
 
 // ReportPrefix starts the ID of a responder's report, which is no event and is never merged or split.
@@ -183,7 +185,7 @@ type Incident struct {
 	LastStep uint64 `json:"-"`
 	// Events are its parts, the last ranked first.
 	Events []string `json:"events"`
-	// Version is the length of its History, which has the oldest step first.
+	// Version is the length of its History, which has the oldest step first, with any EarlierSteps.
 	Version int    `json:"version"`
 	History []Step `json:"history,omitempty"`
 	// pinnedAt is zero unless it is pinned.
@@ -195,6 +197,7 @@ type Incident struct {
 // HandledSince returns the last word of a person that someone who read an earlier Version may not have seen, or nil.
 // A merge since then may have brought in any. So may a restore, which leaves the reader's version ahead of the incident's.
 func (in *Incident) HandledSince(version int) *Step {
+	version -= in.Version - len(in.History)
 	unseen := in.History[min(max(version, 0), len(in.History)):]
 	if version > len(in.History) || slices.ContainsFunc(unseen, func(s Step) bool { return s.What == Merged }) {
 		unseen = in.History
@@ -256,8 +259,9 @@ func (in *Incident) sumUp(events []string, p *replay) {
 	}
 	for _, step := range slices.SortedFunc(maps.Values(steps), byTime) {
 		shown := *step
+		in.Version += cmp.Or(step.About, &Subject{}).EarlierSteps
 		shown.About, shown.Review = nil, nil
 		in.History = append(in.History, shown)
 	}
-	in.Version = len(in.History)
+	in.Version += len(in.History)
 }

@@ -18,6 +18,7 @@ func (in *Incident) Retold(about Subject, now time.Time) (all []Handling) {
 	if len(all) == 0 {
 		return nil
 	}
+	about.EarlierSteps = in.Version - len(all) // So no version comes twice.
 	all[0].About = &about
 	told := (&Record{Handlings: all, PresentID: func(event string) string { return event }}).All()[0]
 	if told.Status == in.Status && told.Owner == in.Owner && told.Ticket == in.Ticket && told.Pinned == in.Pinned && told.Verified == in.Verified {
