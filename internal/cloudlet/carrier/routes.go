@@ -157,7 +157,8 @@ func saveLines(ctx context.Context, log *store.Store, denials *denials, isGone f
 		}
 		return fates[cloudlet]
 	}
-	outcomes := []report.Outcome{}
+	operations, _ := log.Operations()
+	outcomes, deniers := []report.Outcome{}, deniersIn(body, operations)
 	var copies []store.Submission
 	var places []int
 	for text := range bytes.Lines(body) {
@@ -165,7 +166,7 @@ func saveLines(ctx context.Context, log *store.Store, denials *denials, isGone f
 		if err == nil {
 			err = line.checkFor(log.Producer(), askOnce)
 		}
-		if operations, _ := log.Operations(); err == nil && line.staysBehind(operations, denials.rules) {
+		if err == nil && line.staysBehind(operations, denials.rules) && !deniers[line.Reporter] {
 			// It stays in its operation. A refusal would hold up the real reports of the same bundle.
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusOK, Producer: log.Producer(), Origin: line.Origin.ID})
 			continue

@@ -148,7 +148,7 @@ func (s *Store) forThisLog(ctx context.Context, h operation.Handover, ended oper
 	if isOther := errors.Is(err, ErrNotFound) || err == nil && hash != h.Hash; !isOther {
 		return h, err
 	}
-	own := operation.Handover{Drift: h.Drift, Unfetched: h.Unfetched, Closed: h.Closed, Answered: h.Answered}
+	own := operation.Handover{Drift: h.Drift, Unfetched: h.Unfetched, Closed: h.Closed, Answered: h.Answered, RealCallers: h.RealCallers}
 	for _, mark := range h.Marks {
 		if hash, err := s.Hash(mark.Seq); err == nil && uint32(hash) == uint32(mark.Hash) {
 			own.Sent = max(own.Sent, min(mark.Seq, h.Sent))

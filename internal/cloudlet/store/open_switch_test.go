@@ -75,3 +75,13 @@ func TestOnlyARealOperationGetsTheWordsOfTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestARealCallersPleaOutlastsADrillAtACloudletThatWasNeverCounted(t *testing.T) {
+	s := logOf(t, "actor: placed", "ana: placed")
+	next := soon(s)
+	h := operation.Handover{RealCallers: []uint64{call.SenderKey("ana")}}
+	must(t, s.Follow(t.Context(), operation.Order{List: operation.List{{Drill: true}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: h}}, byFirstWord(true)))
+	if shown := shownSeqs(t, s); len(shown) != 1 || shown[0] != 2 {
+		t.Fatalf("the next operation has %v", shown)
+	}
+}
