@@ -40,6 +40,8 @@ type heldReports struct {
 	seen map[uint64]time.Time
 	// firstSent has the number of each reporter's first that has travelled.
 	firstSent map[string]uint64
+	// deniers are the reporters who have said that it is no drill.
+	deniers map[string]bool
 }
 
 // NewHeld returns the alarm of a log that holds reports for its mirror, once it may have something to send, or nil if ctx ends first.
@@ -49,7 +51,7 @@ func NewHeld(ctx context.Context, o Options) *Alarm {
 	a, logged := New(o), o.Log.Head()
 	a.held = &heldReports{
 		log: o.Log, logged: logged, head: logged, worded: make(chan struct{}), moved: make(chan struct{}),
-		places: map[[2]string]uint64{}, seen: map[uint64]time.Time{}, firstSent: map[string]uint64{},
+		places: map[[2]string]uint64{}, seen: map[uint64]time.Time{}, firstSent: map[string]uint64{}, deniers: map[string]bool{},
 	}
 	a.reports = a.held
 	for sleep.For(ctx, poll) {
@@ -108,6 +110,9 @@ func (a *Alarm) lookAtHeld() {
 		close(h.moved)
 		h.head, h.moved = h.logged+place, make(chan struct{})
 		h.places[[2]string{saved.Report.Reporter, saved.Identity()}] = h.head
+		if saved.Report.SaysNoDrill() {
+			h.deniers[saved.Report.Reporter] = true
+		}
 		h.seen[h.head] = time.Now().Add(-saved.Waited)
 		return nil
 	})
@@ -200,7 +205,7 @@ func (h *heldReports) withoutSeqs(b *call.Batch, cursor *call.Cursor) {
 		}
 		// A wait leaves out the time on the link, which varies. So it would not keep one sender's messages in order.
 		// But without one, an actor's message that comes again after the drill would pass for real.
-		c.HeldInADrill = h.log.WasHeldInADrill(c.Seq - h.logged)
+		c.HeldInADrill = h.log.WasHeldInADrill(c.Seq-h.logged) && !h.deniers[c.Reporter]
 		if h.firstSent[c.Reporter] = cmp.Or(h.firstSent[c.Reporter], c.Seq); h.firstSent[c.Reporter] == c.Seq || c.Sender() == "" || c.HeldInADrill {
 			c.Waited = now.Sub(cmp.Or(h.seen[c.Seq], now))
 		}

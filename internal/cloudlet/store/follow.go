@@ -47,6 +47,7 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 		if !isKnown {
 			handover.Drift = o.Drift
 		}
+		handover.NoneAway = handover.NoneAway && !o.Drill // A drill gets no Words, so it must keep the addresses.
 		ended := now.scopeOf(now.Operations[i-1].ID)
 		if ended.Warning = before.Warning; !saidDrill {
 			ended.Warning = operation.Warning{Unwarned: s.Head()}

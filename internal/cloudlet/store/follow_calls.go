@@ -160,7 +160,7 @@ func (k *keeper) isRealItself(saved *Saved) bool {
 
 func (k *keeper) isSent(seq uint64) bool {
 	_, isDone := slices.BinarySearch(k.Done, seq)
-	return seq <= k.Sent || isDone || k.ended.settles(seq)
+	return seq <= k.Sent || isDone || k.ended.Settled.has(seq)
 }
 
 // keepCarried also counts as sent the calls that have come to the hubs by another way, and were closed.

@@ -20,8 +20,6 @@ type numbering struct {
 	carries   bool
 	// repeats gives the first origins of held reports that turned out to be in the log already.
 	repeats map[report.OriginID]report.OriginID
-	// reimported are the seqs that the running operation takes back.
-	reimported []uint64
 	// failure means that a family is only half linked, so nothing may be committed.
 	failure error
 }
@@ -44,10 +42,6 @@ func (s *Store) number(reports []pending) *numbering {
 // commit appends the fresh reports to next.
 func (n *numbering) commit(next state) error {
 	next.Carries = next.Carries || n.carries
-	if len(n.reimported) > 0 {
-		next.division = next.withReimported(n.reimported)
-		defer n.families.Purge()
-	}
 	err := cmp.Or(n.failure, n.secondOrigins.add(n.dir, n.repeats))
 	if err == nil {
 		err = n.Store.append(next, n.fresh)
@@ -81,11 +75,6 @@ func (n *numbering) take(p pending) (Result, error) {
 		p.content = encodeContent(&r, photos)
 	}
 	known := n.judge(p)
-	if known == (Result{}) {
-		if known, err = n.findReimported(p); err != nil {
-			return Result{}, err
-		}
-	}
 	if acknowledged := !p.origin.IsZero(); acknowledged && errors.Is(known.Err, ErrConflict) {
 		p = p.alias()
 		r.ID, known = heldAs(p.content).Report.ID, n.judge(p)

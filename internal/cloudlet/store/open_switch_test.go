@@ -85,3 +85,13 @@ func TestARealCallersPleaOutlastsADrillAtACloudletThatWasNeverCounted(t *testing
 		t.Fatalf("the next operation has %v", shown)
 	}
 }
+
+func TestADrillKeepsALoneAddressFromJustBeforeIt(t *testing.T) {
+	s := logOf(t, "cy: place 50")
+	next, h := operation.Operation{ID: soon(s), Drill: true}, operation.Handover{Counted: 1, Cut: 1, Sent: 1, CallsFrom: time.Now().Add(-time.Hour), NoneAway: true}
+	h.Hash, _ = s.Hash(1)
+	must(t, s.Follow(t.Context(), operation.Order{List: operation.List{{}, next}, Handovers: map[operation.ID]operation.Handover{next.ID: h}}, byFirstWord(false)))
+	if s.IsOfAnEndedOperation(1) {
+		t.Fatal("a real plea in the drill would lack its address")
+	}
+}

@@ -39,8 +39,6 @@ type share struct {
 	Words stretches `json:"words,omitempty"`
 	// Settled are reports that it has only for their votes, or for an answer. Their calls were closed.
 	Settled seqList `json:"settled,omitempty"`
-	// Reimported are an ended operation's rows that a file has brought again. They are as if both Kept and Settled.
-	Reimported stretches `json:"reimported,omitempty"`
 	// Fetched are those of the Kept that it has taken from a drill afterwards. The hubs never had the Lacked among them.
 	Fetched   seqList `json:"fetched,omitempty"`
 	Lacked    seqList `json:"lacked,omitempty"`
@@ -49,18 +47,13 @@ type share struct {
 
 func (s share) has(seq uint64) bool { return s.keeps(seq) || seq > s.Floor && !s.Counted.has(seq) }
 
-func (s share) keeps(seq uint64) bool { return s.Kept.has(seq) || s.Reimported.has(seq) }
-
-func (s share) settles(seq uint64) bool { return s.Settled.has(seq) || s.Reimported.has(seq) }
+func (s share) keeps(seq uint64) bool { return s.Kept.has(seq) }
 
 // next returns the first seq after one that the share may have.
 func (s share) next(after uint64) uint64 {
 	first := max(after, s.Floor) + 1
 	if i, _ := slices.BinarySearch(s.Kept, after+1); i < len(s.Kept) {
 		first = min(first, s.Kept[i])
-	}
-	if i := s.Reimported.from(after + 1); i < len(s.Reimported) {
-		first = min(first, max(after, s.Reimported[i][0])+1)
 	}
 	return first
 }
@@ -154,7 +147,7 @@ func (d division) trimmed(keep uint64) division {
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
 		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
-		d.Shares[i].Words, d.Shares[i].Reimported = s.Words.without(keep, math.MaxUint64), s.Reimported.without(keep, math.MaxUint64)
+		d.Shares[i].Words = s.Words.without(keep, math.MaxUint64)
 		d.Shares[i].Fetched, d.Shares[i].Lacked, d.Shares[i].Settled = s.Fetched.through(keep), s.Lacked.through(keep), s.Settled.through(keep)
 	}
 	return d
@@ -188,7 +181,7 @@ func (s *Store) Floor() uint64 { return s.scope().Floor }
 func (s *Store) IsOfAnEndedOperation(seq uint64) bool { return !s.scope().has(seq) }
 
 // IsSettled reports whether the report with a seq was a call that an ended operation has closed.
-func (s *Store) IsSettled(seq uint64) bool { return s.scope().settles(seq) }
+func (s *Store) IsSettled(seq uint64) bool { return s.scope().Settled.has(seq) }
 
 // ScanWithWords is Scan, but also gives the recent reports of a real operation that has ended, each with isEnded.
 func (s *Store) ScanWithWords(after, through uint64, fn func(saved Saved, isEnded bool) error) error {

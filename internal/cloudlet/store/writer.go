@@ -127,7 +127,7 @@ func (s *Store) saveGroup(first *request) {
 	if len(n.fresh) > 0 && !s.space.fits(n.fresh) {
 		n = s.number(s.onlyPleas(n.dependent))
 	}
-	if len(n.fresh)+len(n.reimported) == 0 {
+	if len(n.fresh) == 0 {
 		return
 	}
 	if err := n.commit(s.current.Load().state); err != nil {
