@@ -31,17 +31,17 @@ The first step made the others possible. **A report that a share only keeps cast
 
 The bits are in words of 64 with hashed names, at 9 to 18 bytes a word. That is at most 36 bytes for a lone call, and under one for each call of a crowd. Each later switch writes them again.
 
-A row of a file has no origin, so its cloudlet compares its cells. It takes the old report back as *settled*: the importer sees it, but it is no call and no vote.
+A row of a file has no origin. Taking the old report back, hidden from the calls, [lost an address and was undone](bugs/bug-import-reopens-ended-calls.md).
 
 ## Wrong guesses
 
 - A fetched plea was first sent on every link. After a restore it came before the denial, and its row got another ID. The cloudlet now waits until the hubs order the fetch again.
 - The check for settled calls was only in the scan. The lookout for grave calls sent them all the same.
 - Real reports in a drill were taken to be those before the form said "exercise". The plain model of a log found the others: a form that still said so from the drill before.
-- Recent words were first given to any next operation. In a drill, "Testing the form" from just before made an actor's call real.
+- Recent words were first given to any next operation. In a drill, "Testing the form" from just before made an actor's call real. Taking them from drills then lost a real victim's address, since lone addresses had just been left to those words. A drill keeps them again.
 
 ## What is left
 
 **A word that waits across a switch does not reopen its sender's closed call at another cloudlet.** The hubs would have to go on naming closed callers, and cloudlets would then send all that those write for three hours, each as a row without a call. Sending an away cloudlet the closed callers costs four bytes each before its first plea, or three epochs for 10,000 on the least budget. Neither was built. The likeliest design is untried too: a returning cloudlet lists the senders of its unheard words, and the leader quotes their closed calls, which arrive closed until a word reopens them. A word that is a plea by itself gets its row.
 
-A row that had gained a note in the ended operation differs from its first version, so a second import still opens it.
+An answer that a cloudlet holds counts as delivered, though its sender may not have read the receipt yet. It could stay until the purge, as recent words do. That is untried.
