@@ -67,6 +67,8 @@ type Config struct {
 	Briefings map[string]map[string][]byte
 	// StandsBy reports whether a cloudlet had a way to this hub while that followed, for its copies. It is needed only with Briefings.
 	StandsBy func(id string) bool
+	// WasCountedAtTheSwitch, if set, reports whether the last ranking of the operation before counted a cloudlet.
+	WasCountedAtTheSwitch func(id string) bool
 	// Cores is how many the hub has.
 	Cores int
 	// Quiet, if set, has the last word on whether a cloudlet should send its votes, given what its bytes say.

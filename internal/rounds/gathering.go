@@ -100,15 +100,15 @@ func (c *Coordinator) gather(epoch int64) {
 }
 
 // awaitsSwitch reports whether some cloudlet is still being heard on its way into an operation that the hub has just begun. Each must link,
-// be told, start again and link once more. That takes eight round trips, and is the hub's doing.
+// be told, start again and link once more. That takes eight round trips, and is the hub's doing. One that was missing before may be deaf, and call for ever.
 func (c *Coordinator) awaitsSwitch(epoch int64) bool {
 	const longestSilence, longestSwitch = 4 * time.Second, 20 * time.Second
-	if isFirstStep := c.steps == 0 && c.state.Epoch > 0 && !c.config.CutOff; !isFirstStep || c.reached(c.startedAt.Add(longestSwitch)) {
+	if isFirstStep := c.steps == 0 && c.state.Epoch > 0 && c.config.WasCountedAtTheSwitch != nil && !c.config.CutOff; !isFirstStep || c.reached(c.startedAt.Add(longestSwitch)) {
 		return false
 	}
 	return slices.ContainsFunc(c.peers, func(p *peer) bool {
 		link := c.config.Link(p.ID)
-		return p.link == nil && p.serves(epoch) && link.WasHeard && !c.reached(c.now.Add(longestSilence-link.SilentFor))
+		return p.link == nil && p.serves(epoch) && link.WasHeard && c.config.WasCountedAtTheSwitch(p.ID) && !c.reached(c.now.Add(longestSilence-link.SilentFor))
 	})
 }
 

@@ -122,14 +122,16 @@ func TestSilenceSinceTheCutCountsOnlyAgainstACloudletThatWouldHaveSpoken(t *test
 }
 
 // The hub began the operation 10 s before the cut. p0 is heard throughout, and says Hello 3 s after the cut. p1 is heard until the cut, and p2 never.
+// p3 is heard throughout too, but was deaf before the switch, and still is.
 func TestAnOperationsFirstRankingWaitsForTheCloudletsThatAreStillSwitching(t *testing.T) {
-	f := newIdleFleet(t, 10)
+	f := newIdleFleet(t, 20)
 	ended := *f.state
 	ended.Epoch = f.epoch(-1)
 	f.state = &ended
-	for _, id := range []string{"p0", "p1", "p2"} {
+	for _, id := range []string{"p0", "p1", "p2", "p3"} {
 		f.hangUp(id)
 	}
+	f.config.WasCountedAtTheSwitch = func(id string) bool { return id != "p3" }
 	f.config.Link = func(id string) LinkState {
 		if id == "p1" {
 			return LinkState{WasHeard: true, SilentFor: max(f.clock.Sub(benchStart.Add(10*time.Second)), 0)}
@@ -138,7 +140,7 @@ func TestAnOperationsFirstRankingWaitsForTheCloudletsThatAreStillSwitching(t *te
 	}
 	f.runUntil(13 * time.Second)
 	f.call("p0")
-	if f.runUntil(16 * time.Second); !slices.Equal(f.sizes(0), [][2]int{{8, 2}}) {
+	if f.runUntil(19 * time.Second); !slices.Equal(f.sizes(0), [][2]int{{17, 3}}) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(0))
 	}
 }

@@ -4,6 +4,7 @@
 - **It showed** so, on real processes with no fault: Of six cloudlets, those with round trips of 1.2 and 1.8 s were `unreachable` in six first rankings of six.
 - **Cause:** A cloudlet links to the restarted hub, is told of the operation, starts again and links once more. That is about eight round trips, 13 s on a slow link. The hub waited as after any start, and stopped at 7 s or at a pause in the calls.
 - **Fix:** Before an operation's first step, the hub waits while any cloudlet without a Hello has been heard in the last 4 s, for up to 20 s. It counts that as its own delay. One that was never heard holds nothing up.
+- **It caused a new bug,** which a model tester found: a cloudlet with a dead downlink is heard for ever, and held every ranking for those 20 s. So the hub waits only for those that the ended operation last counted.
 - **Test:** `rounds.TestAnOperationsFirstRankingWaitsForTheCloudletsThatAreStillSwitching`.
 - **Cost:** That ranking comes later. One run each, with one hub and with three, on a loaded machine:
 

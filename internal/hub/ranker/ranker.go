@@ -151,7 +151,8 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	r.fleet, r.arrived, r.trace = r.ledger.Fleet(), map[string]*rounds.Arrivals{}, newTrace()
 	setup := rounds.Config{
 		Fleet: roundsFleet(r.fleet, r.links), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
-		StandsBy: r.links.Listener.StandsBy, Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
+		WasCountedAtTheSwitch: r.ledger.WasCountedAtTheSwitch,
+		StandsBy:              r.links.Listener.StandsBy, Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
 	}
 	if r.links.HasSuccessor() {
 		setup.Brief = r.links.Brief
