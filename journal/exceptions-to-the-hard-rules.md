@@ -67,5 +67,6 @@ Changes against 21001be6 on the new seeds 88101 to 88103, with the sizes of [the
 
 `crest rank` took the same CPU time as 57703f77, within the noise of two runs each: 10.9 to 12.4 s for 30,000 reports, and 45 to 50 s for 100,000.
 
-**IDs.** In `wide/id_turns_into_another_event`, no heavy ID turned on the seeds 13764, 90001 and 90002. On 90003, one of 31 went from "Crane incident at Trinity Shipyard" to building damage at a namesake 39 km away.
-57703f77 has no such ID on that seed. It is not traced, and [leaving such events with no kind](bugs/bug-stray-guess-names-a-kind.md) is the first suspect.
+**IDs.** In `wide/id_turns_into_another_event`, no heavy ID turned on the seeds 13764, 90001 and 90002. On 90003, one of 31 went from "Crane incident at Trinity Shipyard" to building damage 39 km away.
+57703f77 has no such ID on that seed. The event had faded for 21 epochs, with "crane" among its names. Five reports of another crane, one of them pinned, then revived it, and its height was reset.
+By reading, `knowAgain` did that, since `liesElsewhere` needs two pins. No fix was tried.
