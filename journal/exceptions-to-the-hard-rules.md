@@ -14,9 +14,19 @@ Each passed its own property test, and no generated world showed a loss. A model
 | A crash's aftermath | Any crash among the pins within 150 m | A kitchen fire on the next street | The same spot within 50 m, and the crash's name or a mention of it, with no address |
 | Evacuees' bridge | Any distance, and any name but a street's | Mill Creek Bridge, 41 km off | Within 30 km, and no word for another sort of place |
 
+A third model tester broke three of the narrowed forms.
+
+| What went wrong | Fix |
+|---|---|
+| Five victims along a highway were one row, with no position | The name is no street's. The tellers speak of one thing, such as a drain, and not of both a man and a woman. The entry carries that thing, so it takes no other victim |
+| 40 at a burning station counted for 14 who pinned another shelter | The witnesses must be at least as many. Two shelters that burn at once can still be one row |
+| "The nursing home is on fire" made a second fire, since "home" was taken for a house | Undone. Only half a window's silence now shows a later fire |
+
+The scores below are from before these three. That tester also found `unplaced-rescue-becomes-a-far-fire`, which 57703f77 has too. No fix was tried.
+
 **The reports cannot decide** the bridge: evacuees and a namesake's witnesses send the same words. The rule goes by which is likelier. Nor can they decide a nameless fire's later bare reports.
 
-A report's wording travels as one more byte, only on the pins that have one. An entry's two new flags share a byte that its header had.
+A report's wording travels as one more byte, only on the pins that have one. An entry's two new flags share a byte that its header had, and its tellers add one.
 
 ## Sayings as names
 

@@ -8,6 +8,6 @@
 | A shelter away from its cloudlet burnt twice | The hub could not tell that the witnesses say "the shelter" too | `Features.Wording` tells it, and `findShelters` joins them | `TestAShelterAwayFromItsCloudletBurnsOnce`, `TestTheCloudletsOwnShelterIsNotDrawnAtAnother` |
 | One child at a chain store had a row for each teller | The hub could not tell "a child" from "my child" | `Features.Wording` tells it, and `gatherTellers` joins four or more in one town | `TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow` |
 | A tanker's crash, fire and leak were three rows | Heavy unrelated kinds never joined | `areOfOneBlow` | `TestOneCrashWithSeveralTroublesIsOneRow`, `TestACrashTakesInNoFireBesideIt` |
-| A later house fire counted for a market's | Bare reports joined the one fire that had pins | They do not if they tell of a house, or follow half a window's silence | `TestALaterFiresBareReportsNeverCountForAnEndedFire` |
+| A later house fire counted for a market's | Bare reports joined the one fire that had pins | They do not if they follow half a window's silence | `TestALaterFiresBareReportsNeverCountForAnEndedFire` |
 
 The first form of four of these [joined too much](../exceptions-to-the-hard-rules.md), which another model tester found within ten minutes.

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 )
 
@@ -19,7 +20,7 @@ func TestALaterFiresBareReportsNeverCountForAnEndedFire(t *testing.T) {
 		begins  int
 		isOther bool
 	}{
-		{bareFire, 6, true}, {bareFire, 3, true}, {"Big fire, lots of smoke", 6, true}, {"Big fire, lots of smoke", 3, false},
+		{bareFire, 6, true}, {"The nursing home is on fire", 3, false}, {"Big fire, lots of smoke", 6, true}, {"Big fire, lots of smoke", 3, false},
 	} {
 		s := newScene(t, 1)
 		var market ranking.Event
@@ -60,7 +61,7 @@ func TestAShelterAwayFromItsCloudletBurnsOnce(t *testing.T) {
 		v := newValley(t)
 		home, next := v.towns[0], v.towns[2]
 		witnesses, pinsFrom := rapid.IntRange(6, 30).Draw(t, "witnesses"), rapid.IntRange(0, 1).Draw(t, "pins from")
-		others := rapid.IntRange(1, witnesses*3/2).Draw(t, "others")
+		others := rapid.IntRange(1, witnesses/2).Draw(t, "others")
 		v.tell(next, 10, text, unpinned)
 		for epoch := range 2 {
 			if v.tell(home, others, text, unpinned); epoch == pinsFrom {
@@ -82,13 +83,13 @@ func TestTheCloudletsOwnShelterIsNotDrawnAtAnother(t *testing.T) {
 	const text = "The shelter is on fire"
 	for name, elsewhere := range map[string]func(*scene){
 		"a family at home": func(s *scene) { s.say(4, text, within(8, origin)) },
-		"relatives":        func(s *scene) { s.say(20, text+", my mom is there", within(8, origin)) },
-		"a named shelter":  func(s *scene) { s.say(20, "Fire at Tupelo Animal Shelter", within(20, origin)) },
-		"far fewer":        func(s *scene) { s.say(8, text, within(20, origin)) },
-		"an earlier fire":  func(s *scene) { s.say(20, text, within(20, origin)); s.after(4) },
-		"a witness here":   func(s *scene) { s.say(20, text, within(20, origin)); s.say(1, text, within(10, s.rules().Sites["p0"])) },
+		"relatives":        func(s *scene) { s.say(45, text+", my mom is there", within(8, origin)) },
+		"a named shelter":  func(s *scene) { s.say(45, "Fire at Tupelo Animal Shelter", within(20, origin)) },
+		"fewer":            func(s *scene) { s.say(30, text, within(20, origin)) },
+		"an earlier fire":  func(s *scene) { s.say(45, text, within(20, origin)); s.after(4) },
+		"a witness here":   func(s *scene) { s.say(45, text, within(20, origin)); s.say(1, text, within(10, s.rules().Sites["p0"])) },
 		"one who is caught": func(s *scene) {
-			s.say(20, text, within(20, origin))
+			s.say(45, text, within(20, origin))
 			s.say(1, text+", we are trapped", unpinned)
 		},
 	} {
@@ -96,7 +97,9 @@ func TestTheCloudletsOwnShelterIsNotDrawnAtAnother(t *testing.T) {
 		elsewhere(s)
 		s.say(40, text, unpinned)
 		r := s.after(2)
-		if top := r.Events[0]; top.Reporters < 40 || pointOf(*top.Location).Distance(s.rules().Sites["p0"]) > 100 {
+		if !slices.ContainsFunc(r.Events, func(e ranking.Event) bool {
+			return e.Reporters >= 40 && pointOf(*e.Location).Distance(s.rules().Sites["p0"]) <= 100
+		}) {
 			t.Errorf("%s: %s", name, brief(r))
 		}
 	}
@@ -135,6 +138,8 @@ func TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow(t *testing.T) {
 		"A child is trapped in the storm drain behind Walmart|A boy is trapped in a drain at Walmart": 1,
 		"A man is trapped under a truck at Costco|Someone is pinned under a truck at Costco":          1,
 		"Hay una niña atrapada en un carro frente a Walgreens":                                        1,
+		"A woman is trapped in a car near Walmart|A man is trapped in a car near Walmart":             16,
+		"A man is trapped on a roof near Walmart|A man is trapped in a ditch near Walmart":            16,
 		"My son is trapped in his car behind Walmart":                                                 16,
 		"A woman is trapped in her house near Walmart":                                                16,
 		"A man is trapped and has missed his dialysis at DaVita":                                      16,
@@ -177,6 +182,35 @@ func TestThoseWhoTellOfAPasserByJoinItsFewWitnesses(t *testing.T) {
 		s.say(12, text, within(1500, origin))
 		s.wantAt(s.want(s.after(2), "rescue", 16)[0], 100, origin)
 	})
+}
+
+func TestVictimsAlongOneRoadHaveARowEach(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	for i, who := range []string{"A woman", "A driver", "A child", "A lady", "A girl"} {
+		s.say(1, who+" is trapped in a car on Airline Highway", within(0, at(0, int64(1500*i-3000))))
+	}
+	s.want(s.after(2), "rescue", 1, 1, 1, 1, 1)
+}
+
+func TestAnotherVictimAtTheSameNameGetsARowBesideAPasserBysTellers(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.say(12, "A child is trapped in the storm drain behind Walmart", within(1500, origin))
+	s.rank()
+	s.say(1, "A woman is trapped in her car near Walmart", within(0, at(-2000, 0)))
+	s.want(s.after(2), "rescue", 12, 1)
+}
+
+func TestARescuesIDDoesNotBecomeANamesakesFire(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 2)
+	s.rules().Sites["p1"] = at(9000, 1000)
+	s.sayAt("p0", 6, "A boy is stuck in the drain behind Ibis Church", within(2000, origin))
+	rescue := s.after(2).Events[0]
+	s.sayAt("p1", 20, "Fire at Ibis Church", within(20, at(10_000, 0)))
+	r := s.after(2)
+	knownbug.Always(t, "unplaced-rescue-becomes-a-far-fire", wrongIf(r.Events[0].ID == rescue.ID && r.Events[0].Kind != rescue.Kind, r))
 }
 
 func TestALonePasserByAtAnotherStoreJoinsNoCrowd(t *testing.T) {

@@ -231,7 +231,7 @@ func writesHome(e *ViewEvent, f *feature.Features, site *geo.Point) bool {
 
 // tellsOfPasserBy reports whether f's pin may be only where its sender stood, who tells of a passer-by in e's town.
 func tellsOfPasserBy(e *ViewEvent, f *feature.Features) bool {
-	return e.Reach.Tellers && f.Wording == feature.OfAPasserBy && distanceTo(e, f.Place) <= PasserByM
+	return f.Wording == feature.OfAPasserBy && slices.Contains(f.Circumstances(), e.Reach.Tellers) && distanceTo(e, f.Place) <= PasserByM
 }
 
 // OnPlaceholder reports whether a report's pin is a point that devices give when they do not know where they are.

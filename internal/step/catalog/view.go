@@ -153,6 +153,9 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	if flags := e.Reach.flags(); flags != 0 { // Earlier releases' headers end before them.
 		header.Byte(flags)
 	}
+	if e.Reach.Tellers != 0 {
+		header.Byte(byte(e.Reach.Tellers))
+	}
 	entries = append(entries, string(header))
 	for _, d := range e.Shape {
 		w := start(discEntry, &d.Centre)
@@ -191,7 +194,7 @@ func (r Reach) flags() (flags byte) {
 	if r.Shelter {
 		flags |= shelterFlag
 	}
-	if r.Tellers {
+	if r.Tellers != 0 {
 		flags |= tellersFlag
 	}
 	return flags
@@ -259,7 +262,10 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
 		if r.More() {
 			flags := r.Byte()
-			e.Reach.Local, e.Reach.Shelter, e.Reach.Tellers = flags&localFlag != 0, flags&shelterFlag != 0, flags&tellersFlag != 0
+			e.Reach.Local, e.Reach.Shelter = flags&localFlag != 0, flags&shelterFlag != 0
+			if flags&tellersFlag != 0 {
+				e.Reach.Tellers = feature.Term(r.Byte())
+			}
 		}
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})

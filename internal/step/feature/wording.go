@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -40,7 +41,7 @@ func (r *reading) wordingOfPin(f *Features) Wording {
 // tellsOfAPasserBy reports whether one clause puts "a child" or the like at a name. Those who speak of their own people, of a home
 // or of something that is lacked may each have a household in danger, and name only its clinic or its store.
 func (r *reading) tellsOfAPasserBy(f *Features) bool {
-	if !f.Danger || f.People&several != 0 || r.anyOwn(0, r.inBox) || f.Terms.supplies() || f.TellsOfHome() || r.anyWord(0, r.inBox, possessives) {
+	if !f.Danger || f.People&several != 0 || r.anyOwn(0, r.inBox) || f.Terms.supplies() || f.Terms.has(Term(lastSupply+dwelling)) || r.anyWord(0, r.inBox, possessives) {
 		return false
 	}
 	return slices.ContainsFunc(r.candidates, func(c candidate) bool {
@@ -56,5 +57,18 @@ func (r *reading) tellsOfAPasserBy(f *Features) bool {
 	})
 }
 
-// TellsOfHome reports whether f speaks of a house or a flat.
-func (f *Features) TellsOfHome() bool { return f.Terms.has(Term(lastSupply + dwelling)) }
+// Circumstances returns what f speaks of, other than people: the drain that a child is in.
+func (f *Features) Circumstances() []Term {
+	isPerson := func(t Term) bool {
+		for rest := f.People | somebody; rest != 0; rest &= rest - 1 {
+			if t == otherTerm(uint64(bits.TrailingZeros32(uint32(rest))+1)) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.DeleteFunc(slices.Collect(f.Terms.all()), isPerson)
+}
+
+// AreOfBothSexes reports whether p, as the union of several reports' People, has both a male and a female.
+func (p People) AreOfBothSexes() bool { return p&male != 0 && p&female != 0 }

@@ -33,8 +33,9 @@
 //   - A group that only some guesses give a kind has none.
 //   - Households stay apart if they give different addresses, or are each in danger. Pinned pleas in different places are not
 //     joined by a name that is no landmark's or address, such as a chain store's. Four or more in one town who tell of "a child" or the like at such
-//     a name are one event, unless they speak of a home, the name has more witnesses at one scene, or other towns use it.
-//   - "The shelter is on fire", with no pin, is at its cloudlet. It joins a shelter elsewhere in town if six witnesses, and a third as
+//     a name are one event, if they speak of one thing, such as a drain. They are not if they speak of a home, or the name is
+//     a street's, has more witnesses at one scene, or is used in other towns.
+//   - "The shelter is on fire", with no pin, is at its cloudlet. It joins a shelter elsewhere in town if six witnesses, and at least as
 //     many, pin that with the same words at that cloudlet, and nobody at the cloudlet sees the fire or is caught in it.
 //   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters
 //     of that kind's placed reports there. If there is none, they make an event at the cloudlet, good to 2 km. They do not if they are
@@ -42,7 +43,7 @@
 //     each have half as many, as at a shelter. The trapped and the hurt
 //     join no other place's event so. An event over 5 km off takes no more than it has placed reports there, and closed reports
 //     draw none. The event at the cloudlet has no position if a sixth as many there, and three, tell of other towns' events.
-//     Such reports join no named building's fire if they tell of a house, or began after half a window's silence.
+//     Such reports join no named building's fire if they began after half a window's silence.
 //     Their event gets no ID or owner from an event that was placed elsewhere.
 //
 // A pin whose error is over twice `scene_m` is coarse.

@@ -54,7 +54,7 @@ func (s *sample) partStrayPleas() {
 	}
 }
 
-// gatherTellers makes one group of four or more who tell of a passer-by at one name, each from another place in one town. Their pins
+// gatherTellers makes one group of four or more who tell of one passer-by at one name, each from another place in one town. Their pins
 // are only where they stand. They join the one scene of that name, if it has one and they are at least as many as its witnesses.
 // If other towns use the name much, it would not bring the group its reports, and each keeps their own.
 func (s *sample) gatherTellers() {
@@ -63,7 +63,7 @@ func (s *sample) gatherTellers() {
 	subject := func(g *group) *name { return s.leadName(filter(g.pins, tellsOfPasserBy)[0]) }
 	for _, same := range partition(told, subject) {
 		lead := subject(same[0])
-		if len(same) < 2 || len(lead.pins) == 0 {
+		if len(same) < 2 || len(lead.pins) == 0 || s.facilities.Broad(lead.key) {
 			continue
 		}
 		middle := measure(lead.pins).centre
@@ -77,7 +77,34 @@ func (s *sample) gatherTellers() {
 	s.groups = remaining(s.groups)
 }
 
-func (s *sample) gatherInTown(town []*group, lead *name) {
+// mostShared returns what the most of some groups speak of in all their pins, and those groups. It returns
+// none if they are under three quarters, or tell of both a man and a woman.
+func mostShared(groups []*group) (circumstance feature.Term, sharing []*group) {
+	for _, first := range evenly(groups, mostJudged) {
+		for _, t := range first.pins[0].Circumstances() {
+			lacks := func(it *item) bool { return !slices.Contains(it.Circumstances(), t) }
+			if own := filter(groups, func(g *group) bool { return !slices.ContainsFunc(g.pins, lacks) }); len(own) > len(sharing) {
+				circumstance, sharing = t, own
+			}
+		}
+	}
+	var people feature.People
+	for _, g := range sharing {
+		for _, it := range g.pins {
+			people |= it.People
+		}
+	}
+	if 4*len(sharing) < 3*len(groups) || people.AreOfBothSexes() {
+		return 0, nil
+	}
+	return circumstance, sharing
+}
+
+func (s *sample) gatherInTown(all []*group, lead *name) {
+	circumstance, town := mostShared(all)
+	if len(town) == 0 {
+		return
+	}
 	isScene := func(g *group) bool { return len(g.pins) >= solidPins && g.extent().spreadM <= s.knotM() }
 	scenes, lone := filter(town, isScene), slices.DeleteFunc(slices.Clone(town), isScene)
 	var tellers []*item
@@ -102,7 +129,7 @@ func (s *sample) gatherInTown(town []*group, lead *name) {
 		home.addOther(it)
 	}
 	s.forgetUnpinned()
-	home.hasTellers = true
+	home.tellers = circumstance
 	if len(scenes) == 0 {
 		s.groups = append(s.groups, home)
 	}

@@ -42,12 +42,12 @@ func (s *sample) findShelters() {
 }
 
 // isShelterOf reports whether g is what a crowd means by "the shelter": witnesses say so at the same cloudlet and at the
-// same time. They are more than a family, and at least a third as many as the crowd.
+// same time. They are more than a family, and at least as many as the crowd.
 func (s *sample) isShelterOf(g *group, crowd *siteCrowd) bool {
 	witnesses := filter(g.pins, func(it *item) bool {
 		return it.Wording == feature.OfTheShelter && it.Site != nil && *it.Site == crowd.site
 	})
-	if senders, _ := votes(witnesses); senders <= mostInAHome || 3*senders < len(crowd.bare) || s.coversGround(g) {
+	if senders, _ := votes(witnesses); senders <= mostInAHome || senders < len(crowd.bare) || s.coversGround(g) {
 		return false
 	}
 	away := g.extent().centre.Distance(crowd.site)

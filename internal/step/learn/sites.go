@@ -160,18 +160,14 @@ func (s *sample) countOtherScenes(crowd *siteCrowd) (n int) {
 	return n
 }
 
-// isOfAnotherScene reports whether a crowd's bare reports are of another fire or the like than g, which goes by a name. They tell
-// of a house and its reports do not, or they began when nobody had told of it for half a window, and nobody has named it since.
+// isOfAnotherScene reports whether a crowd's bare reports are of another fire or the like than g, which goes by a building's name.
+// They began when nobody had told of it for half a window, and nobody has named it since.
 func (s *sample) isOfAnotherScene(crowd *siteCrowd, g *group) bool {
-	members, bare := thin(g.members()), thin(crowd.bare)
+	members := thin(g.members())
 	if s.kinds.Of(g.kind).Spreads() || s.coversGround(g) || 2*count(members, s.isBare) > len(members) || !s.isBuilding(g.top) {
 		return false
 	}
-	mayReachHomes := s.followsAStreet(g.kind) || s.kinds.Of(g.kind).Public()
-	if !mayReachHomes && 4*count(bare, (*item).TellsOfHome) >= 3*len(bare) && 8*count(members, (*item).TellsOfHome) < len(members) && !feature.IsHouse(g.top.key) {
-		return true
-	}
-	return s.fellSilent(g.members(), bare)
+	return s.fellSilent(g.members(), thin(crowd.bare))
 }
 
 // fellSilent reports whether hardly any of some reports came in the half window before most of some later ones began, or since.
