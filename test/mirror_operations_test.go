@@ -78,7 +78,7 @@ func TestAnActorsCallThatAnOlderDiskHoldsEndsWithTheDrill(t *testing.T) {
 	plead("1", "actor", "Elm Street")
 	plead("2", "actor", "Ash Street")
 	awaitCall("Ash Street")
-	const clocksMayDiffer = time.Second // A cut is no more exact.
+	const clocksMayDiffer = 2 * time.Second // A cut is exact to half of that.
 	time.Sleep(clocksMayDiffer)
 	m.startOperation("storm")
 	time.Sleep(clocksMayDiffer)

@@ -3,6 +3,7 @@ package hubs
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -32,14 +33,15 @@ func (r *rig) onTCP() (relays [2][3]*relay) {
 }
 
 // watchForStalls returns a function that tells whether a hub's process, or this one, has since stood still for long enough to bring
-// an election, which any hub may win. /healthz takes no lock, so a hub that is only stuck gives no excuse.
+// an election, which any hub may win. It tells of each stall once. "OPTIONS *" reaches none of the hub's code, so a hub that is only stuck gives no excuse.
 func (r *rig) watchForStalls() (hasStalled func() bool) {
 	const longEnough = 700 * time.Millisecond // With the gap between heartbeats, it is a leader's timeout.
 	var stalled atomic.Bool
 	for _, hub := range r.layout.Hubs {
 		go func() {
 			for last := time.Now(); sleep.For(r.Context(), 20*time.Millisecond); last = time.Now() {
-				if reply, err := http.Get(hub.URL + "/healthz"); err == nil {
+				probe := &http.Request{Method: http.MethodOptions, URL: &url.URL{Scheme: "http", Host: strings.TrimPrefix(hub.URL, "http://"), Opaque: "*"}}
+				if reply, err := http.DefaultClient.Do(probe); err == nil {
 					reply.Body.Close()
 				}
 				if time.Since(last) >= longEnough {
@@ -48,7 +50,7 @@ func (r *rig) watchForStalls() (hasStalled func() bool) {
 			}
 		}()
 	}
-	return stalled.Load
+	return func() bool { return stalled.Swap(false) }
 }
 
 // wasHandedTheLead reports whether any leader has chosen a hub for its successor.
@@ -99,6 +101,7 @@ func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
 		if now != leader && !hasStalled() || r.wasHandedTheLead(followers[0]) || time.Since(began) > 3*time.Minute {
 			t.Fatalf("hub %d leads, and only %d is in reach of both", now, followers[1])
 		}
+		leader = now
 	}
 	if !r.wasHandedTheLead(followers[1]) && !hasStalled() {
 		t.Error("no log tells of the handover")

@@ -28,7 +28,7 @@ func TestAReceiptTakesNothingBackAtASwitch(t *testing.T) {
 				looked <- true
 				return
 			default:
-				if status, tellsAll := receipt(); status == http.StatusOK && !tellsAll {
+				if status, tellsAll := receipt(); status == http.StatusNotFound || status == http.StatusOK && !tellsAll {
 					<-followed
 					looked <- false
 					return

@@ -20,6 +20,9 @@ func TestAProgramThatChangesItsNameDecidesAfterARestore(t *testing.T) {
 	notes := func(row calls.Row, more string) bool {
 		tries++
 		status, _ := r.request(http.MethodPost, "/v1/calls/"+id, fmt.Sprintf(`{"state": "acknowledged", "by": "job %d", "seen": %d%s}`, tries, row.Version, more))
+		if status != http.StatusOK && status != http.StatusConflict {
+			t.Fatalf("the hub says %d", status)
+		}
 		return status == http.StatusOK
 	}
 	read := func() calls.Row { return get[calls.Row](r, "/v1/calls/"+id) }

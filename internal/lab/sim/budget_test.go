@@ -40,5 +40,5 @@ func leftOutBesideCalls(t *testing.T, callBytes int) error {
 
 func TestABacklogOfCallsCostsNoCloudletItsRanking(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "calls-crowd-out-a-ranking", leftOutBesideCalls(t, 7000))
+	knownbug.Always(t, "calls-crowd-out-a-ranking", leftOutBesideCalls(t, 7000))
 }

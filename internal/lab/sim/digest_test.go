@@ -44,7 +44,9 @@ func TestACopyOfVotesThatDiffersFromItsCloudletsIsNeverCounted(t *testing.T) {
 				window.Votes[i].Reporter = 1
 			}
 		}
-		garbled.Add(2) // An understudy finds it too.
+		if garbled.Add(1); failsOver {
+			garbled.Add(1) // The understudy finds it too.
+		}
 		ranked := inEpoch(s, mustRun(t, s), 2)[0]
 		if spoilt == "" || !ranked.Complete {
 			t.Errorf("the votes of %q were spoilt, and the ranking lacks %v after %v", spoilt, ranked.Missing, delay(ranked))
