@@ -22,7 +22,7 @@ A third model tester broke three of the narrowed forms.
 | 40 at a burning station counted for 14 who pinned another shelter | The witnesses must be at least as many. Two shelters that burn at once can still be one row |
 | "The nursing home is on fire" made a second fire, since "home" was taken for a house | Undone. Only half a window's silence now shows a later fire |
 
-The scores below are from before these three. That tester also found `unplaced-rescue-becomes-a-far-fire`, which 57703f77 has too. No fix was tried.
+These three moved no score below. The peak was not scored again. That tester also found `unplaced-rescue-becomes-a-far-fire`, which 57703f77 has too. No fix was tried.
 
 **The reports cannot decide** the bridge: evacuees and a namesake's witnesses send the same words. The rule goes by which is likelier. Nor can they decide a nameless fire's later bare reports.
 
