@@ -44,3 +44,19 @@ func TestAPurgeOfARealOperationLeavesOnlyTheCarriedCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgeLeavesAnAddressWhoseCallWaitsAtACloudletThatWasJustCutOff(t *testing.T) {
+	r := start(t, plan{})
+	r.post(near, "application/json", []byte(`{"reporter": "cy", "text": "It is 50 Fir Road"}`))
+	r.await("his address is ranked", func(p published) bool { return p.Complete && p.Producers[0].Cut == 1 })
+	heal := cut(r, far)
+	r.post(far, "application/json", []byte(`{"reporter": "cy", "text": "We are trapped and my son is not breathing"}`))
+	r.crest("operation", "start", "second", "--wait", "0s")
+	r.crest("operation", "purge", "unnamed", "--wait", "0s")
+	r.until("the purge has reached all but his plea's cloudlet", func() bool {
+		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[0].Unreached) == 1
+	})
+	heal()
+	r.wantText("/v1/calls", "not breathing")
+	r.wantText("/v1/calls", "50 Fir Road")
+}

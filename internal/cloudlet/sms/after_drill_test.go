@@ -120,3 +120,39 @@ func TestWhoeverPleadedBeforeADrillIsNotToldOfTheExercise(t *testing.T) {
 		}
 	}
 }
+
+func TestARealAnswerThatIsTextedInADrillSaysNothingOfAnExercise(t *testing.T) {
+	var status atomic.Int64
+	status.Store(http.StatusOK)
+	d, answers, taken := answering(t, store.Numbering, &status)
+	d.answers = func(uint64) ([]call.Reply, uint64, <-chan struct{}) { return slices.Clone(answers), 1, nil }
+	log := d.log.(*store.Store)
+	if err := log.SetClock(time.Now(), time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	answers[0].At, _ = log.Now()
+	next, closed := operation.ID(answers[0].At.UnixMilli()+2), operation.Handover{Counted: log.Head(), Sent: log.Head(), Cut: log.Head()}
+	closed.Hash, _ = log.Hash(closed.Cut)
+	order := operation.Order{List: operation.List{{}, {ID: next, Drill: true}}, Handovers: map[operation.ID]operation.Handover{next: closed}}
+	if err := log.Follow(t.Context(), order, store.Reader{Sort: func(*report.Report) store.Sort { return store.Plea }, Untexted: d.Untexted}); err != nil {
+		t.Fatal(err)
+	}
+	if err := log.SetClock(time.Now(), time.Now().Add(time.Minute), 0); err != nil {
+		t.Fatal(err)
+	}
+	drill := rules.Default()
+	drill.Settings.Drill = true
+	d.rules, d.senders, d.pacer = func() *rules.Rules { return drill }, &senders{log: log}, newPacer() // A cloudlet restarts as it follows.
+	gateway := d.gateway.(kannel)
+	gateway.Secret = secret
+	d.gateway = gateway
+	fromKannel(d, "password="+secret+"&from=%2B15045550156&id=2&text=We+are+trapped+at+9+Play+Street")
+	played, _ := log.Get(2)
+	answers = append(answers, call.Reply{To: []report.OriginID{played.Report.Origin.ID}, Text: "well played", Key: 2, At: played.Received})
+	if d.newTexter().textAll(t.Context(), answers, time.Now()); len(taken) != 2 {
+		t.Fatalf("the phone has got %d texts", len(taken))
+	}
+	if first, second := <-taken, <-taken; first != "stay there" || second != drillNote+"well played" {
+		t.Errorf("the phone has got %q and %q", first, second)
+	}
+}

@@ -122,7 +122,7 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 		if answer.At.Before(newestDone[phone]) || failedFor >= lateAfter {
 			answer.Text = overtakenNote + answer.Text
 		}
-		if t.takesForAnActor(phone) {
+		if t.takesForAnActor(phone) && !t.isFromBeforeTheDrill(answer) {
 			answer.Text = drillNote + answer.Text
 		}
 		if err := t.sendAnswer(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
@@ -50,6 +51,16 @@ func (d *Desk) takesForAnActor(number string) bool {
 		return false
 	}
 	return !slices.ContainsFunc(d.senders.allTextsOf(d.reporterOf(number)), d.provesReal)
+}
+
+// isFromBeforeTheDrill reports whether an answer is, or a text that it answers. It is real then, whatever its reader has played since.
+func (d *Desk) isFromBeforeTheDrill(answer call.Reply) bool {
+	operations, _ := d.log.Operations()
+	drill := operations.Running().ID
+	return drill != 0 && answer.At.Before(drill.Time()) || slices.ContainsFunc(answer.To, func(origin report.OriginID) bool {
+		text, err := d.log.FindOrigin(origin)
+		return err == nil && d.log.CameBeforeTheDrill(&text)
+	})
 }
 
 // provesReal reports whether the hubs have a text, and take its sender for real by it. Whoever else is in danger must be told to say so.

@@ -39,20 +39,16 @@ func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
 	}
 }
 
-// fetchAllDoubtful gets the texts for a file, which has no counts. It fails while some are on their way.
-func (s *server) fetchAllDoubtful(ctx context.Context, q callsQuery) error {
+// fetchAllDoubtful gets the texts for a file. That too is served in any case, and export says how many it lacks.
+func (s *server) fetchAllDoubtful(ctx context.Context, q callsQuery) {
 	if !s.mayLackTexts(q) {
-		return nil
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, q.wait)
 	defer cancel()
-	isLate, err := s.Calls.FetchAllDoubtful(ctx, q.Query, s.reachable())
-	if err != nil { // An ended operation can ask for none.
+	if err := s.Calls.FetchAllDoubtful(ctx, q.Query, s.reachable()); err != nil { // An ended operation can ask for none.
 		slog.Warn("cannot ask for the texts of doubtful messages", "error", err)
-	} else if isLate {
-		return fail(http.StatusServiceUnavailable, "some possible pleas are still on their way from their cloudlets; try again, or give a longer wait, up to %d", longestWaitS)
 	}
-	return nil
 }
 
 func (s *server) mayLackTexts(q callsQuery) bool {

@@ -68,8 +68,8 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		q.Limit = mostCalls
 		if q.since != nil {
 			s.fetchDoubtful(r.Context(), q)
-		} else if err := s.fetchAllDoubtful(r.Context(), q); err != nil {
-			return err
+		} else {
+			s.fetchAllDoubtful(r.Context(), q)
 		}
 		s.setExportVersion(w, q) // before the scenes are chosen, so that the next `since` has whatever changes meanwhile
 		queries, err := s.keepScenes(r, q)
@@ -128,6 +128,9 @@ func (s *server) export(w http.ResponseWriter, r *http.Request, f callsFormat, q
 		var counts callCounts
 		s.countUnfetched(&counts, queries[0].Districts)
 		w.Header().Set("Crest-Unfetched", strconv.Itoa(counts.Unfetched))
+		if counts.Unfetched > 0 { // A browser shows no header.
+			f.name = strings.Replace(f.name, ".", "-lacks-"+strconv.Itoa(counts.Unfetched)+".", 1)
+		}
 	}
 	var out bytes.Buffer
 	if r.URL.Query().Has("download") {

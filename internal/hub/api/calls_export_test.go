@@ -48,7 +48,7 @@ func TestSinceKeepsATrueCopyOfChosenScenes(t *testing.T) {
 	}
 }
 
-func TestAFileOfPossiblePleasIsWholeOrFails(t *testing.T) {
+func TestAFileOfPossiblePleasIsWholeOrSaysWhatItLacks(t *testing.T) {
 	h, pleas, stubs := newHub(t), make([]call.Call, 2400), call.Stubs{}
 	for i := range pleas {
 		plea := pleaAt(uint64(i+1), fmt.Sprint("phone-", i), i)
@@ -61,14 +61,18 @@ func TestAFileOfPossiblePleasIsWholeOrFails(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	wantPart := func(held int) {
+		t.Helper()
+		reply, lacked := h.do(http.MethodGet, "/v1/calls.csv?kind=doubtful&wait=0&download", ""), fmt.Sprint(len(pleas)-held)
+		lines, says := strings.Count(reply.Body.String(), "\n"), reply.Header()
+		if reply.Code != http.StatusOK || lines != 1+held || says.Get("Crest-Unfetched") != lacked || !strings.Contains(says.Get("Content-Disposition"), "-lacks-"+lacked+".csv") {
+			t.Fatalf("with %d texts, it gives %d, %d lines and %v", held, reply.Code, lines, says)
+		}
+	}
 	deliver(call.Batch{Stubs: stubs})
-	if reply := h.do(http.MethodGet, "/v1/calls.csv?kind=doubtful&wait=0", ""); reply.Code != http.StatusServiceUnavailable {
-		t.Fatalf("before any text has come, it gives %d and %d lines", reply.Code, strings.Count(reply.Body.String(), "\n"))
-	}
+	wantPart(0)
 	deliver(call.Batch{Calls: pleas[:1500]})
-	if reply := h.do(http.MethodGet, "/v1/calls.csv?kind=doubtful&wait=0", ""); reply.Code != http.StatusServiceUnavailable {
-		t.Fatalf("with the texts of the first page, it gives %d and %d lines", reply.Code, strings.Count(reply.Body.String(), "\n"))
-	}
+	wantPart(1500)
 	deliver(call.Batch{Calls: pleas[1500:]})
 	if lines := strings.Count(h.get("/v1/calls.csv?kind=doubtful"), "\n"); lines != 1+len(pleas) {
 		t.Errorf("the file has %d lines", lines)

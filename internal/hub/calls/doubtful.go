@@ -344,18 +344,17 @@ func (r *Register) FetchDoubtful(ctx context.Context, q Query, isReachable func(
 	}
 }
 
-// FetchAllDoubtful is FetchDoubtful for all pages, but not for the messages that are counted meanwhile. It reports whether ctx has ended first.
-func (r *Register) FetchAllDoubtful(ctx context.Context, q Query, isReachable func(producer string) bool) (isLate bool, _ error) {
+// FetchAllDoubtful is FetchDoubtful for all pages, but not for the messages that are counted meanwhile.
+func (r *Register) FetchAllDoubtful(ctx context.Context, q Query, isReachable func(producer string) bool) error {
 	const mostAtOnce = 1000
 	var coming, waiting []uint64
 	err := r.view(func(x index) error { coming, waiting = x.lackedStubs(q, isReachable, 0, math.MaxInt); return nil })
-	for err == nil && !isLate && len(coming)+len(waiting) > 0 {
-		var haveCome bool
+	for haveCome := true; err == nil && haveCome && len(coming)+len(waiting) > 0; {
 		wanted := waiting[:min(len(waiting), mostAtOnce)]
 		haveCome, err = r.fetchTexts(ctx, coming, wanted, q.Now)
-		coming, waiting, isLate = nil, waiting[len(wanted):], !haveCome && err == nil
+		coming, waiting = nil, waiting[len(wanted):]
 	}
-	return isLate, err
+	return err
 }
 
 // fetchTexts asks for the wanted messages, and waits for them and for the coming ones.

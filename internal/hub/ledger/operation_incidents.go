@@ -35,21 +35,34 @@ func (l *Ledger) IncidentsInHand(now time.Time) *CarriedIncidents {
 		if !slices.ContainsFunc(in.History, func(s incident.Step) bool { return s.What == incident.Handled }) {
 			continue
 		}
-		about := incident.Subject{Description: ranking.Description{Title: in.ID}}
-		if in.About != nil {
-			about = *in.About
-		}
-		if id, err := catalog.ParseID(in.ID); err == nil {
-			if d, isKnown := describer.Describe(id); isKnown {
-				about.Description = d
+		for _, event := range eventsApart(&in, known) {
+			about := incident.Subject{Description: ranking.Description{Title: event}}
+			if in.About != nil {
+				about = *in.About
 			}
-			if e := known.Lookup(id); e != nil {
-				carried.Events = append(carried.Events, *e)
+			if id, err := catalog.ParseID(event); err == nil {
+				if d, isKnown := describer.Describe(id); isKnown {
+					about.Description = d
+				}
+				if e := known.Lookup(id); e != nil {
+					carried.Events = append(carried.Events, *e)
+				}
 			}
+			carried.Handlings = append(carried.Handlings, in.Retold(event, about, now)...)
 		}
-		carried.Handlings = append(carried.Handlings, in.Retold(about, now)...)
 	}
 	return carried
+}
+
+// eventsApart returns an incident's ID, and those of its parts that only a ruling holds to it. That ends with the operation, so each needs the teams.
+func eventsApart(in *incident.Incident, known *catalog.Catalog) []string {
+	all := []string{in.ID}
+	for _, part := range in.Events {
+		if id, err := catalog.ParseID(part); err == nil && !slices.Contains(all, known.Heir(id).String()) && known.Lookup(known.Heir(id)) != nil {
+			all = append(all, known.Heir(id).String())
+		}
+	}
+	return all
 }
 
 // takeIncidents has the next operation remember their events.

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -27,11 +28,10 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		missing[m.ID] = m
 	}
 	callsFrom := slices.MinFunc(slices.AppendSeq([]time.Time{now}, maps.Values(s.unheardSince(now))), time.Time.Compare)
-	noneAway := len(latest.Producers) > 0 && !slices.ContainsFunc(latest.Missing, func(m ranking.Missing) bool { return ledger.MayComeBack(m.Reason) })
 	custody, _ := s.Ledger.Custody(now)
 	for _, member := range s.Ledger.Fleet() {
 		cursor := left.Cursors[member.ID]
-		h := operation.Handover{Sent: cursor.Marks[0].Seq, Done: cursor.Done, Earlier: calls.MayReadAgain(cursor), NoneAway: noneAway}
+		h := operation.Handover{Sent: cursor.Marks[0].Seq, Done: cursor.Done, Earlier: calls.MayReadAgain(cursor)}
 		h.Marks = slices.Compact(slices.DeleteFunc(slices.Clone(cursor.Marks[:]), func(m call.Mark) bool { return m.Seq == 0 }))
 		h.Closed, h.Answered, h.CallsFrom = left.Unsent[member.ID], left.Answered(member.ID), callsFrom.Add(-call.LeadIn).UTC()
 		if slices.ContainsFunc(latest.Producers, func(p ranking.Producer) bool { return p.ID == member.ID }) {
@@ -59,6 +59,17 @@ func (s *Service) handovers(left calls.Unfinished, now time.Time) map[string]ope
 		}
 	}
 	return all
+}
+
+// noneAway reports whether no call can be waiting at a cloudlet. The last ranking may be an epoch old, so each must also answer now.
+func (s *Service) noneAway(ctx context.Context) bool {
+	latest, ids := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), s.inService()
+	if len(latest.Producers) == 0 || slices.ContainsFunc(latest.Missing, func(m ranking.Missing) bool { return ledger.MayComeBack(m.Reason) }) {
+		return false
+	}
+	answered, err := s.Held(ctx, ids)
+	_, waiting := s.Calls.Counts()
+	return err == nil && len(answered) == len(ids) && len(waiting) == 0
 }
 
 // unheardSince gives each cloudlet the time from which its link may have been down.

@@ -135,6 +135,7 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 }
 
 func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.Operation, r operation.Request) (operation.Operation, error) {
+	noneAway := !ended.Drill && !r.Drill && s.noneAway(ctx)
 	left, err := s.callsToCarry(ctx, ended, r)
 	if err != nil {
 		return ended, err
@@ -146,6 +147,8 @@ func (s *Service) begin(ctx context.Context, as *ledger.Ledger, ended operation.
 			const reason = "%s would have to carry %d messages, and can carry %d; close some of its calls first"
 			return ended, &ledger.Conflict{Reason: fmt.Sprintf(reason, id, n, operation.MostCarried)}
 		}
+		h.NoneAway = noneAway
+		b.Handovers[id] = h
 	}
 	for try := 1; ; try++ { // Few decisions are in doubt, and asking again about those is cheap.
 		if r.Carry {

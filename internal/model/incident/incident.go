@@ -61,6 +61,8 @@ type Subject struct {
 	Text string `json:"text,omitempty"`
 	// EarlierSteps counts those of its history that an ended operation has kept.
 	EarlierSteps int `json:"earlier_steps,omitempty"`
+	// Charges, unless nil, are those that an ended operation has left it. The handling's Owner and Ticket then only name them for the history.
+	Charges Charges `json:"charges,omitempty"`
 }
 
 // ReportPrefix starts the ID of a responder's report, which is no event and is never merged or split.

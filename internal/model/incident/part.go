@@ -84,6 +84,8 @@ func (p *part) handle(step *Step) {
 	}
 	if step.Restores {
 		p.charges, p.replaced = p.replaced, p.charges
+	} else if step.About != nil && step.About.Charges != nil {
+		p.charges, p.replaced = step.About.Charges, step.About.Charges
 	} else if cmp.Or(step.Owner, step.Ticket) != nil {
 		p.charges, p.replaced = p.charges.after(step.Handling), p.charges
 	}

@@ -61,7 +61,7 @@ type Handover struct {
 	Uncounted report.Runs `json:"uncounted,omitempty"`
 	// CallsFrom is when the oldest call was made that may have been waiting at any cloudlet.
 	CallsFrom time.Time `json:"calls_from,omitzero"`
-	// NoneAway means that the last ranking lacked no cloudlet which may come back.
+	// NoneAway means that every cloudlet which may come back has answered at the switch, and had no call waiting.
 	NoneAway bool `json:"none_away,omitempty"`
 	// CountedUntil is the end of the last ranking's epoch, if that counted this cloudlet.
 	CountedUntil time.Time `json:"counted_until,omitzero"`
