@@ -8,3 +8,12 @@
 - **Test:** `sms.TestWhoeverPleadedBeforeADrillIsNotToldOfTheExercise`.
 - **Cost:** In a drill, the first text after a restart reads the drill's whole log, and not its last day. That was not timed.
 - **Not done:** A sender whose proof came by another cloudlet's number is still told of the exercise here, until they answer REAL.
+
+## A real answer was then texted as an exercise
+
+- **Found by** a model tester, with `real_answer_is_texted_as_exercise`.
+- **It showed** so: A real call was closed with "Climb to the roof" while the gateway was down. A drill began, and the text went out with "EXERCISE / SIMULACRO".
+- **Cause:** Two fixes met. One keeps the report of an untexted answer, as settled. The one above goes by the phone, and a settled report proves nobody real.
+- **Fix:** An answer is real if it, or a text that it answers, is from before the drill.
+- **Rejected:** Letting a settled report prove its sender real. The hubs lack it, so they would take her next plea for an actor's, and no reply would tell her.
+- **Test:** `sms.TestARealAnswerThatIsTextedInADrillSaysNothingOfAnExercise`.

@@ -12,8 +12,7 @@
 //   - A report that is carried by hand keeps its time, so a drill's export or bundle adds nothing to a storm: its reports count
 //     as saved before. Nor do the decisions that a site's staff made on actors' calls alone. Of a purged operation, an export adds only
 //     what the hubs may lack: it marks as `seen` each call that a commander is known to have acted on.
-//   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt. Only a file's
-//     unchanged row with a time is a repeat, from one real operation to another.
+//   - A phone or an import may use an `id` of an ended operation again, and gets a new receipt.
 //   - A cloudlet restarts as it follows, and refuses connections for a moment. One that runs an earlier release follows once it
 //     is upgraded, and its real calls arrive meanwhile.
 //
@@ -46,7 +45,7 @@
 // # Exports and purges
 //
 // A call that was carried over stays until the later operation is purged too. So does a report that gives only an address, if
-// its sender's call may have been waiting at a cloudlet that was away. An export has operation.json, rankings.jsonl (the
+// its sender's call may have been waiting at a cloudlet that was away, or did not answer at the switch. An export has operation.json, rankings.jsonl (the
 // newest revision of each epoch, followed by its districts), calls.jsonl (with each message, decision and possible plea),
 // calls.csv, incidents.jsonl and changes.json, and unless it is redacted, rulings.json and timeline.csv.
 //

@@ -56,7 +56,7 @@
         default: *error
   /v1/calls.csv:
     get:
-      summary: All of those calls as CSV. Every export of calls is a 503 while the hub sorts them again, or while the texts of `kind=doubtful` are on their way. The header `Crest-Unfetched` counts those that stay at cloudlets which cannot be asked
+      summary: All of those calls as CSV. Every export of calls is a 503 while the hub sorts them again. With `kind=doubtful`, the header `Crest-Unfetched` and the name of a download count those whose texts have not come within `wait`
       x-role: feed
       parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &ofScenes {name: show, in: query, description: "Only the calls of the scenes that /v1/scenes gives for this.", schema: {type: string, enum: [unowned, owned, news, reopened]}}, &ofTeam {name: owner, in: query, description: "Only the calls of that team's scenes. It needs a role that reads whole calls.", schema: *string}, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:

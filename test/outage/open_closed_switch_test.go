@@ -1,0 +1,43 @@
+package outage
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"crest/internal/base/knownbug"
+)
+
+func TestAnAnswerThatNobodyHasReadOutlastsASwitch(t *testing.T) {
+	r := start(t, plan{})
+	var hers struct{ Code string }
+	r.must(json.Unmarshal(r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`)), &hers))
+	r.wantText("/v1/calls", "30 Ash Street")
+	r.settled()
+	r.decideOnce("C-p2-1", `{"state": "closed", "answer": "Climb to the roof", "by": "Sector 4"}`)
+	r.settled()
+	r.crest("operation", "start", "second")
+	r.awaitFollowing()
+	r.settled()
+	_, body := exchange(http.MethodGet, r.layout.Cloudlets[far].URL+"/v1/receipts/"+hers.Code, nil, nil)
+	knownbug.Sometimes(t, "unread-answer-dies-at-a-switch", errorIf(!strings.Contains(string(body), "Climb to the roof"), "her receipt lacks the answer"))
+}
+
+// It shows only if no ranking comes between the first message and the switch.
+func TestAClosedPossiblePleaStaysClosedAfterASwitch(t *testing.T) {
+	r := start(t, plan{})
+	r.settled()
+	r.post(near, "application/json", []byte(`{"reporter": "dee", "text": "I feel dizzy at 16 Ash Street"}`))
+	r.wantText("/v1/calls?kind=doubtful", "16 Ash Street")
+	r.decideOnce("C-p1-1", `{"state": "closed", "by": "Sector 4"}`)
+	r.crest("operation", "start", "second")
+	r.awaitFollowing()
+	r.settled()
+	r.post(near, "application/json", []byte(`{"reporter": "dee", "text": "We are trapped at 90 Oak Avenue and my son is not breathing"}`))
+	r.wantText("/v1/calls", "90 Oak Avenue")
+	r.settled()
+	_, calls := r.request(http.MethodGet, "/v1/calls", "")
+	_, possible := r.request(http.MethodGet, "/v1/calls?kind=doubtful", "")
+	knownbug.Sometimes(t, "closed-possible-plea-reopens", errorIf(strings.Contains(string(calls)+string(possible), "16 Ash Street"), "her closed message is open"))
+}
