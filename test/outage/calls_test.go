@@ -89,9 +89,14 @@ func (r *rig) decide(id string, state call.State) {
 // decideOnce sends a key, since a try that got no answer may have been committed.
 func (r *rig) decideOnce(id, decision string) {
 	r.Helper()
+	r.decideOnceAt("/v1/calls/"+id, decision)
+}
+
+func (r *rig) decideOnceAt(path, decision string) {
+	r.Helper()
 	header := http.Header{"Authorization": {"Bearer " + r.layout.Token}, "Idempotency-Key": {rand.Text()}}
 	r.until("the hub takes a decision", func() bool {
-		status, _ := exchange(http.MethodPost, r.layout.Hubs[r.hub].URL+"/v1/calls/"+id, header, []byte(decision))
+		status, _ := exchange(http.MethodPost, r.layout.Hubs[r.hub].URL+path, header, []byte(decision))
 		return status == http.StatusOK
 	})
 }

@@ -1,7 +1,6 @@
 package outage
 
 import (
-	"net/http"
 	"slices"
 	"testing"
 
@@ -15,7 +14,7 @@ func TestACarriedIncidentKeepsItsTeamAndGetsItsEventBack(t *testing.T) {
 	r.tell(near, market, 6)
 	r.tell(far, depot, 6)
 	ids := r.ranked(market, depot)
-	r.request(http.MethodPost, "/v1/incidents/"+ids[0], `{"status": "assigned", "owner": "Engine 4", "note": "Use the north gate", "by": "Sector 4"}`)
+	r.decideOnceAt("/v1/incidents/"+ids[0], `{"status": "assigned", "owner": "Engine 4", "note": "Use the north gate", "by": "Sector 4"}`)
 	r.settled()
 	read := get[incident.Incident](r, "/v1/incidents/"+ids[0]).Version
 	for _, name := range []string{"second", "third"} {
@@ -39,7 +38,7 @@ func TestEachPartOfAMergedIncidentKeepsItsIDAndTheTeamsAcrossASwitch(t *testing.
 	r.tell(far, depot, 6)
 	ids, teams := r.ranked(market, depot), incident.Charges{{Owner: "Engine 5", Ticket: "TK1"}, {Owner: "Boat 2", Ticket: "TK2"}}
 	for i, team := range teams {
-		r.request(http.MethodPost, "/v1/incidents/"+ids[i], `{"status": "assigned", "owner": "`+team.Owner+`", "ticket": "`+team.Ticket+`", "by": "Sector 4"}`)
+		r.decideOnceAt("/v1/incidents/"+ids[i], `{"status": "assigned", "owner": "`+team.Owner+`", "ticket": "`+team.Ticket+`", "by": "Sector 4"}`)
 	}
 	r.rule("merge", ids[0], ids[1])
 	r.until("the merge is announced", func() bool { return len(r.announced(ranking.Merge)) > 0 })
