@@ -14,5 +14,6 @@
 - **It showed** so: E-1 (Engine 5) and E-2 (Boat 2) were merged by a ruling. After the switch, E-2 gave 404, and its scene came back as E-3 with no team. E-1's owner was one name, "Engine 5 + Boat 2".
 - **Cause:** Only the whole's event was remembered, and a handling had no room for several teams.
 - **Fix:** Each part that only a ruling holds goes along under its own ID, with the whole's history and a note that names the whole. The last handling keeps the pairs of owner and ticket.
+- **Wrong at first:** A second switch flattened the pairs again, since the joined names were equal. The test showed that.
 - **Not tried,** for lack of time: carrying the ruling itself, which the first step would have to obey for faded events. So the parts are separate incidents until they are merged again, which is `merge-ends-at-a-switch`.
 - **Test:** `outage.TestEachPartOfAMergedIncidentKeepsItsIDAndTheTeamsAcrossASwitch`.

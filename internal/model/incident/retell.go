@@ -21,7 +21,8 @@ func (in *Incident) Retold(id string, about Subject, now time.Time) (all []Handl
 	about.EarlierSteps = in.Version - len(all) // So no version comes twice.
 	all[0].About = &about
 	told := (&Record{Handlings: all, PresentID: func(event string) string { return event }}).All()[0]
-	if id == in.ID && told.Status == in.Status && told.Owner == in.Owner && told.Ticket == in.Ticket && told.Pinned == in.Pinned && told.Verified == in.Verified {
+	hasItsTeams := told.Owner == in.Owner && told.Ticket == in.Ticket && slices.Equal(told.Charges, in.Charges)
+	if id == in.ID && hasItsTeams && told.Status == in.Status && told.Pinned == in.Pinned && told.Verified == in.Verified {
 		return all
 	}
 	at := slices.MaxFunc([]time.Time{now.UTC(), all[len(all)-1].At.Add(time.Microsecond)}, time.Time.Compare)
