@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/operation"
 )
 
 func TestAnAnswerThatNobodyHasReadOutlastsASwitch(t *testing.T) {
@@ -40,4 +41,25 @@ func TestAClosedPossiblePleaStaysClosedAfterASwitch(t *testing.T) {
 	_, calls := r.request(http.MethodGet, "/v1/calls", "")
 	_, possible := r.request(http.MethodGet, "/v1/calls?kind=doubtful", "")
 	knownbug.Sometimes(t, "closed-possible-plea-reopens", errorIf(strings.Contains(string(calls)+string(possible), "16 Ash Street"), "her closed message is open"))
+}
+
+func TestAPleaOutlastsADrillsPurgeWhileItsDenialWaitsElsewhere(t *testing.T) {
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	r.post(near, "application/json", []byte(`{"reporter": "ana", "text": "We are trapped at 30 Ash Street"}`))
+	r.wantText("/v1/calls", "30 Ash Street")
+	heal := cut(r, far)
+	r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "This is not a drill"}`))
+	r.without(far)
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	r.crest("operation", "purge", "spring", "--wait", "0s")
+	r.until("the purge has reached all but her denial's cloudlet", func() bool {
+		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 1
+	})
+	heal()
+	r.wantText("/v1/calls", "not a drill")
+	r.settled()
+	_, calls := r.request(http.MethodGet, "/v1/calls", "")
+	knownbug.Sometimes(t, "purge-outruns-a-denial", errorIf(!strings.Contains(string(calls), "30 Ash Street"), "her plea is in no row"))
 }
