@@ -199,7 +199,7 @@ type Incident struct {
 // HandledSince returns the last word of a person that someone who read an earlier Version may not have seen, or nil.
 // A merge since then may have brought in any. So may a restore, which leaves the reader's version ahead of the incident's.
 func (in *Incident) HandledSince(version int) *Step {
-	version -= in.Version - len(in.History)
+	version -= max(in.Version-len(in.History), 0)
 	unseen := in.History[min(max(version, 0), len(in.History)):]
 	if version > len(in.History) || slices.ContainsFunc(unseen, func(s Step) bool { return s.What == Merged }) {
 		unseen = in.History
