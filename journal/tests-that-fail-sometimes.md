@@ -185,3 +185,10 @@ Each node was paused for 0.3 to 1.6 s about twice a minute, at a load of 90 to 1
 
 - **`TestFromADrillToAStorm`** then failed in two of three runs with three hubs and no pauses. Its actor's correction says "this is real", which had just begun to fetch that sender's call from the drill. The test wanted one call in that row, and so passed only if it looked first. It now waits for both, also after the restore. A model that did not write that change found it as strict, since each row's count is still exact, and it passed four times with one hub and with three.
 - **`TestSixtyFourCommandersAskAtOnce`** ran out of its client's 20 s at a load of 170, with a hub taking up to 19 s for an answer. It passed once at about 100. It is not changed.
+
+## A revoked key after a whole loss
+
+`TestHubs`, "a lone hub that lost everything", failed once in a full run at dd2f1ac6, beside other work at a load of about 300. The revoked cloudlet was counted.
+With epochs of 1 s, the restored hub gave the cloudlets 5 s to say what they remember. The only one that knew of the revocation called after 8.7 s. It had also needed 5 s at the test's start, so it was probably starved.
+
+The test is unchanged. The hub now waits at least 12 s, and with true epochs a minute as before. That costs up to 7 s more at such a start while a cloudlet is absent. The slow call was not staged, and a slower one would still be missed.

@@ -38,18 +38,22 @@ func (s *Service) Withheld() error {
 	return map[ledger.Integrity]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: ErrLost}[s.Ledger.Integrity()]
 }
 
+// leastWaitForMemos leaves slack in short epochs, since a slow cloudlet may be the only one that remembers a revocation.
+const leastWaitForMemos = 12 * time.Second
+
 // Confirm gives the cloudlets time to say what they remember, if nothing else vouches for the ledger.
 func (s *Service) Confirm(ctx context.Context, remembered *memo.Keeper, silenced func() bool) error {
 	if s.Ledger.Integrity() != ledger.Unconfirmed {
 		return nil
 	}
 	slog.Info(errUnconfirmed.Error())
-	deadline := time.Now().Add(link.CallingTime(s.Ledger.FirstRules().Settings.Epoch()))
+	wait := max(link.CallingTime(s.Ledger.FirstRules().Settings.Epoch()), leastWaitForMemos)
+	deadline := time.Now().Add(wait)
 	// A new hub looks like one whose machine was replaced, and whose first token may have been revoked.
 	needsOne := s.Ledger.Reach().Guessed == 0
 	for sleep.For(ctx, 20*time.Millisecond) {
 		if silenced() {
-			deadline = time.Now().Add(link.CallingTime(s.Ledger.FirstRules().Settings.Epoch()))
+			deadline = time.Now().Add(wait)
 		}
 		silent, all := remembered.Unheard()
 		if silent == 0 || time.Now().After(deadline) && !remembered.HasRecall() && (silent < all || !needsOne) {
