@@ -28,7 +28,7 @@ Training was not tried again. It had gained on "out" and "back", but each traini
 
 "It" and "water" can be either, and only the earlier report tells which. So the spared kinds travel with the message, in the byte that held one flag: "it is back" ends an outage, and can end no fire.
 
-A harm that is back, or an aid that has left, is a report of trouble. Water that is back up, or in the house, is a flood. A lone clause that is only not surely good is an aside.
+A harm that is back, or an aid that has left, is a report of trouble. Water that has come back up is a flood. A lone clause that is only not surely good is an aside.
 
 ## What failed
 

@@ -4,4 +4,6 @@
 - **It showed** so: "My son is not breathing right here in the gym. We lost our house in Hammond" was drawn 46 km from the gym. And a box such as "by the vending machines" let a stale pin win.
 - **Cause:** Any listed place in a plea's story beat the tick. Once the tick had yielded, the phone's pin came next.
 - **Fix:** A story beats the tick only if its first clause puts the trouble at that place, with no "here", "to", "from" or "and". A pin away from the station is not used beside the tick, unless there is an address.
-- **Test:** `feature.TestATownThatAStoryOnlyMentionsMovesNoCallFromHere`.
+- **That fix had two faults,** which the next tester found. "A man who lives in Hammond is not breathing" was still drawn 46 km off. And "Pecan Street" in the box lost a good pin 3 km away (`here_drops_a_good_pin`). Now a town moves a call only if the story ends with a word of trouble and that town. The pin counts again beside a street or a name in the box, as it did before the fix for names.
+- **Left:** `here-beats-a-town-in-a-story`. Both wider rules that we tried drew evacuees in their home towns.
+- **Tests:** `feature.TestATownThatAStoryOnlyMentionsMovesNoCallFromHere` and `feature.TestAPinPlacesTheStreetOrBuildingThatBeatsTheTick`.

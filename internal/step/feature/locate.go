@@ -122,7 +122,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	if rep.Relayed {
 		sendersSite = nil
 	}
-	if rep.Here && sendersSite != nil && !r.typesAddress(f) && !r.atSite(pin, sendersSite) {
+	if rep.Here && sendersSite != nil && !r.typesAddress(f) && !r.boxSurelyNamesAPlace() && !r.atSite(pin, sendersSite) {
 		pin = spot{} // It is stale. If the tick yields, the words alone say where.
 	}
 	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, sendersSite)

@@ -208,6 +208,8 @@ type kindSorts struct {
 	fire, leaks, flood, road, collapse KindSet
 	// comings are over when something has left, lacks when something has come, and breaks when something is sound.
 	comings, lacks, breaks KindSet
+	// ofPeople befall somebody, and no thing.
+	ofPeople KindSet
 }
 
 func newKindSorts(b *bridge) kindSorts {
@@ -218,7 +220,8 @@ func newKindSorts(b *bridge) kindSorts {
 		needs:  of("water", "food", "shelter", "supplies", "fuel"), services: of("power", "communications"),
 		spreading: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"), solid: of("bridge", "levee"),
 		fire: of("fire"), leaks: of("gas", "chemical"), flood: of("flood"), road: of("road"), collapse: of("collapse"),
-		comings: of("fire", "flood", "gas", "chemical", "security", "sewage", "landslide", "sinkhole", "tornado", "tsunami", "disease"),
-		lacks:   of("power", "communications", "water", "food", "fuel", "supplies"), breaks: of("bridge", "levee", "building", "collapse"),
+		comings:  of("fire", "flood", "gas", "chemical", "security", "sewage", "landslide", "sinkhole", "tornado", "tsunami", "disease"),
+		ofPeople: of("rescue", "medical", "missing", "death"),
+		lacks:    of("power", "communications", "water", "food", "fuel", "supplies"), breaks: of("bridge", "levee", "building", "collapse"),
 	}
 }

@@ -276,8 +276,7 @@ func (r *reading) isHighWater(s statement) bool {
 		return false
 	}
 	rises := r.anyWord(s.from, s.to, []string{"up"}) && r.anyWord(s.from, s.to, []string{"came", "come", "coming"})
-	return rises || r.anyCue(s.from, s.to, cueHeight) || r.anyWord(s.from, s.to, []string{"higher", "inside", "adentro", "arriba"}) ||
-		r.anyWord(s.from, s.to, []string{"in"}) && r.anyWord(s.from, s.to, []string{"house"}) && !r.anyWord(s.from, s.to, []string{"on"})
+	return rises || r.anyCue(s.from, s.to, cueHeight) || r.anyWord(s.from, s.to, []string{"higher", "inside", "adentro", "arriba"})
 }
 
 // statements returns those of a text, in order. A clause that opens with its verb, or with "it", goes on about the last subject.

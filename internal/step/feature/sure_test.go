@@ -14,7 +14,7 @@ func TestBackIsReadByWhatComesBack(t *testing.T) {
 	vocabulary := rules.Default().Vocabulary()
 	reader := ExtractorOf(vocabulary)
 	for want, texts := range map[string][]string{
-		"flood": {"the water came back up", "the water is back in the house", "Water from the flood is back"},
+		"flood": {"the water came back up", "Water from the flood is back"},
 		"fire":  {"the fire is back down the hall", "the fire has resumed", "The fire was out but it is back", "volvió el fuego"},
 		"power": {"the power is back off", "the wind knocked out our power now"},
 		"": {

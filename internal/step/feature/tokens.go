@@ -85,6 +85,8 @@ type reading struct {
 	typed    string
 	glossed  glossed
 	verbatim bool
+	// isPart is true while the text is only some clauses of a report's.
+	isPart bool
 
 	tags       []tagSpan
 	hits       []hit

@@ -79,7 +79,7 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 		return !r.boxIsOfTheStation()
 	}
 	if scene, listed := r.listedScene(Where{&site, r.fleet}); listed {
-		return isAway(scene) && r.saysOnlyThatItIsAt(scene.from)
+		return isAway(scene) && r.saysOnlyThatItIsAt(scene.from) && r.endsWithTroubleAt(scene)
 	}
 	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.saysOnlyThatItIsAt(c.from) }
 	// Those who are trapped themselves, and reach the station's network, only say what it is called.
@@ -94,6 +94,22 @@ func (r *reading) saysOnlyThatItIsAt(i int) bool {
 	}
 	saysHere := slices.ContainsFunc(r.tokens, among(hereWords))
 	return r.clauseStart(i) == 0 && (r.placedAt(i) || r.followsIn(i)) && !saysHere && !slices.ContainsFunc(r.tokens[:i], leadsElsewhere)
+}
+
+// endsWithTroubleAt reports whether a story's last words are such as "trapped in Hammond". Only that is sure enough to move a call far.
+func (r *reading) endsWithTroubleAt(h hit) bool {
+	return h.to == r.inBox && r.before(h.from-1).own.cue == cueBad
+}
+
+// boxSurelyNamesAPlace reports whether the place box has a street, or a name that is none of a station's sort. The sender's pin may then be of it.
+func (r *reading) boxSurelyNamesAPlace() bool {
+	box := r.tokens[r.inBox:]
+	if slices.ContainsFunc(box, func(t token) bool { return t.streetSort() != "" || t.listed }) {
+		return true
+	}
+	mayBeTheStation := r.boxIsOfTheStation() || slices.ContainsFunc(box, func(t token) bool { return t.class == facility && slices.Contains(stationSorts, t.as.key) })
+	names := slices.DeleteFunc(slices.Clone(box), func(t token) bool { return !t.mayName() })
+	return !mayBeTheStation && (len(names) > 1 || len(names) == 1 && names[0].shape != lower) // One small word is a room that the lexicon lacks.
 }
 
 // boxIsOfTheStation reports whether each word of the place box is one for a station or a part of it. Any other may be a name, however

@@ -82,6 +82,11 @@ func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
 		"My mother is trapped in Garza":                                             true,
 		"My son is not breathing right here in the gym. We lost our house in Garza": false,
 		"A man has collapsed, his family is in Garza":                               false,
+		"A man who lives in Garza is not breathing":                                 false,
+		"Woman rescued in Garza is unconscious":                                     false,
+		"My son hurt in Garza is not breathing":                                     false,
+		"My son is not breathing we live in Garza":                                  false,
+		"We were trapped in Garza, now my son is not breathing":                     false,
 		"Mi hijo no respira, venimos de Garza":                                      false,
 		"My son is bleeding and needs to get to the hospital in Garza":              false,
 	} {
@@ -92,5 +97,15 @@ func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
 	stale := pinned(&report.Report{Text: "A child is unconscious", Place: "by the vending machines", Here: true}, station.Move(9000, 0), 20)
 	if read := e.Extract(stale, &station); read.Place != station {
 		t.Errorf("with a stale pin, it is at %v", read.Place)
+	}
+}
+
+func TestAPinPlacesTheStreetOrBuildingThatBeatsTheTick(t *testing.T) {
+	reader, site := ExtractorOf(rules.Default().Vocabulary()), geo.FromDegrees(29.9, -90.1)
+	scene := site.Move(3000, 0)
+	for _, box := range []string{"Heron Apartments", "Pecan Street", "the blue house on Maple Street", "behind Walmart"} {
+		if read := reader.Extract(pinned(&report.Report{Text: "My mother is trapped", Place: box, Here: true}, scene, 15), &site); read.Place.Distance(scene) > 15 {
+			t.Errorf("with %q, it is at %v", box, read.Place)
+		}
 	}
 }

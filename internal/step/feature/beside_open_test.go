@@ -1,0 +1,32 @@
+package feature
+
+import (
+	"fmt"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+func TestGoodNewsTakesNoPleaAwayHoweverItIsTyped(t *testing.T) {
+	reader := ExtractorOf(rules.Default().Vocabulary())
+	read := func(text string) Features { return reader.Extract(&report.Report{Text: text}, nil) }
+	const plea = "smoke has filled the stairwell"
+	var wrong error
+	if text := plea + " cell service has been restored"; !read(text).Danger {
+		wrong = fmt.Errorf("%q is no call", text)
+	}
+	knownbug.Always(t, "run-on-good-news-hides-a-plea", wrong)
+}
+
+func TestATownWhereAPleaPutsItsTroubleBeatsTheTick(t *testing.T) {
+	e, station := twoTownReader(), garzaSite.Move(40_000, 0)
+	var wrong error
+	for _, text := range []string{"Please help, my mother is trapped in Garza", "My mom and dad are trapped in Garza"} {
+		if read := e.Extract(&report.Report{Text: text, Here: true}, &station); read.Meant && read.Place == station {
+			wrong = fmt.Errorf("%q is pinned at the station", text)
+		}
+	}
+	knownbug.Always(t, "here-beats-a-town-in-a-story", wrong)
+}
