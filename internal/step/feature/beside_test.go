@@ -33,6 +33,15 @@ func TestGoodNewsOfAnotherThingTakesNoPleaAway(t *testing.T) {
 	}
 }
 
+func TestAPleaIsNoPastCause(t *testing.T) {
+	reader := ExtractorOf(rules.Default().Vocabulary())
+	for _, text := range []string{"We trapped in attic power is on", "The power that electrocuted my son is on", "After the storm my dad collapsed, send help, the road is open"} {
+		if !reader.Extract(&report.Report{Text: text}, nil).Danger {
+			t.Errorf("%q is no call", text)
+		}
+	}
+}
+
 func TestGoodNewsOfTheSameTroubleMakesNoCall(t *testing.T) {
 	reader := ExtractorOf(rules.Default().Vocabulary())
 	for _, text := range []string{"We were trapped, we are safe now", "Our house was on fire, the fire is out", "45 Elm Avenue, the power is back on", "Nobody is hurt, the road is open"} {

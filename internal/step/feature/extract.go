@@ -102,6 +102,7 @@ func (r *reading) take(rep *report.Report, where Where) (text string, inText int
 	r.addText(text)
 	r.typed = text
 	r.glossed = r.putInEnglish(0, text, r.addText)
+	r.dropPastCause()
 	inText = len(r.tokens)
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
 		// A coarse position is the code of a grid's cell.

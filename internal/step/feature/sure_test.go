@@ -18,6 +18,7 @@ func TestBackIsReadByWhatComesBack(t *testing.T) {
 		"fire":  {"the fire is back down the hall", "the fire has resumed", "The fire was out but it is back", "volvió el fuego"},
 		"power": {"the power is back off", "the wind knocked out our power now"},
 		"": {
+			"Power from the outage is back", "Power that went out in the flood is back on", "The road closed by the fire is back open",
 			"The water is back", "the water went back down", "The fire is back under control",
 			"Our gas is back on, thank you", "Tap water is back up", "Power and water are back up", "The wires are back up", "La luz volvió esta mañana",
 			"Power is back, out for 3 days", "The power is back after 3 days off", "The sewer is back in service",
