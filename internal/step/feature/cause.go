@@ -43,7 +43,9 @@ func (r *reading) dropPastCause() {
 	} else if subject > 1 || subject == 1 && !among(determiners)(r.tokens[0]) {
 		return
 	}
-	saysMore := func(t token) bool { return !among(openingCauses)(t) && !among(causeWords)(t) || t.gap >= comma && !t.initial }
+	saysMore := func(t token) bool {
+		return !among(openingCauses)(t) && !among(causeWords)(t) || t.gap >= comma && !t.initial
+	}
 	isCause := func(t token) bool { return t.own.cue == cueBad || t.own.topic == "weather" }
 	cause := r.tokens[from:to]
 	if len(cause) > 0 && among(openingCauses)(cause[0]) && slices.ContainsFunc(cause, isCause) && !slices.ContainsFunc(cause, saysMore) {
