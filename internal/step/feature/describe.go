@@ -7,7 +7,7 @@ func (f *Features) Describe(w *wire.Writer) {
 	for _, is := range [...]bool{f.Guessed, f.Danger, f.Unread, f.Tagged, f.PhotoOnly, f.Meant, f.Relayed, f.InTown, f.FormerSite != nil, f.Distant != nil} {
 		w.Bool(is)
 	}
-	for _, n := range [...]uint64{uint64(f.Kinds), uint64(f.Kind), uint64(f.Stance), uint64(f.People), uint64(f.Terms), uint64(f.Source), uint64(f.PrecisionM)} {
+	for _, n := range [...]uint64{uint64(f.Kinds), uint64(f.Kind), uint64(f.Stance), uint64(f.People), uint64(f.Terms), uint64(f.Source), uint64(f.PrecisionM), uint64(f.Wording)} {
 		w.Uint(n)
 	}
 	encodePlight(w, f.Plight)
