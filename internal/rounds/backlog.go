@@ -152,7 +152,7 @@ func (c *Coordinator) advanceQueue() (*Proposal, error) {
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
 	rest := min(restFor+c.commitTakes, c.settings.Epoch()/4)
 	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
-	if j, restsHalfTheTime := c.mostOutrun(), c.settings.Epoch()/4 < restFor; yields && j != nil && restsHalfTheTime {
+	if j := c.mostOutrun(); yields && j != nil && c.restsHalfTheTime() {
 		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil || c.worker.hasJob {
 			return proposal, err
 		}

@@ -7,8 +7,10 @@ import "time"
 // around the cut, and gets the right of way after a ranking: no other job commits for a while.
 
 const (
-	// outrunOften is how often a job may be outrun before it gets the right of way.
+	// outrunOften is how often a job may be outrun before it gets the right of way. Where epochs are short, once shows that it will go on.
 	outrunOften = 2
+	// Two grants are wayEpochs apart, so that the regular job can catch up.
+	wayEpochs = 2
 	// The right of way lasts for publishBy, and ends at the latest so long after the next epoch has.
 	wayPastEnd = 1500 * time.Millisecond
 )
@@ -19,7 +21,12 @@ type rightOfWay struct {
 	after int64
 }
 
-func (j *job) isOutrun() bool { return j.outrun >= outrunOften && j.attempt != nil }
+// restsHalfTheTime reports whether epochs are so short that the queue's rest around each cut takes that much.
+func (c *Coordinator) restsHalfTheTime() bool { return c.settings.Epoch()/4 < restFor }
+
+func (c *Coordinator) isOutrun(j *job) bool {
+	return j.attempt != nil && (j.outrun >= outrunOften || j.outrun > 0 && c.restsHalfTheTime())
+}
 
 // noteOutrun comes before a job's commit changes the state, which ends the other jobs' attempts. A job that rests would notice that only an epoch later.
 func (c *Coordinator) noteOutrun(by *job) {
@@ -30,12 +37,12 @@ func (c *Coordinator) noteOutrun(by *job) {
 	}
 }
 
-// grantWay follows a regular ranking. Two grants are starvedEpochs apart, so that the regular job can catch up.
-// One that is behind already gives no way, or its next ranking would be seconds later still.
+// grantWay follows a regular ranking.
+// A hub that is behind already gives no way, or its next ranking would be seconds later still.
 func (c *Coordinator) grantWay() {
 	until := earlier(c.now.Add(publishBy), c.settings.End(c.state.Epoch+1).Add(wayPastEnd))
 	isPrompt := c.now.Sub(c.settings.End(c.state.Epoch)) < promptWithin
-	if isPrompt && until.Sub(c.now) >= patience && !c.keepsBacklogOut() && c.state.Epoch >= c.way.after+starvedEpochs && c.mostOutrun() != nil {
+	if isPrompt && until.Sub(c.now) >= patience && !c.keepsBacklogOut() && c.state.Epoch >= c.way.after+wayEpochs && c.mostOutrun() != nil {
 		c.way = rightOfWay{until, c.state.Epoch}
 	}
 }
@@ -43,7 +50,7 @@ func (c *Coordinator) grantWay() {
 // mostOutrun returns the running job that has been outrun most often, the oldest first, or nil if none is outrun.
 func (c *Coordinator) mostOutrun() (most *job) {
 	for _, j := range c.queue {
-		if j.isOutrun() && (most == nil || j.outrun >= most.outrun) {
+		if c.isOutrun(j) && (most == nil || j.outrun >= most.outrun) {
 			most = j
 		}
 	}

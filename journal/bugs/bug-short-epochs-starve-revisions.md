@@ -100,3 +100,26 @@ So other commits waited up to 1 s for the most outrun job's moves, and a partial
 | With both | 29.3, 39.3 | 35.0, 28.3 | 30.2, 43.7 | 25.1, 31.4 | 26.9, 27.7 |
 
 That is 2 s on average, less than any other change moves a seed, so it was not kept. The test still passes or fails by its course.
+
+## A revision waited too long for its right of way
+
+The test failed in a full run at dd2f1ac6: the revision came at 48.2 s, and the limit is 48. A trace of commits showed that the first grant came only after nine commits had ended attempts. The job that then stayed behind was outrun nine times, since the next grant was due three epochs later, when the hub was not prompt.
+
+Cells are when the two partial rankings were complete, and the latest first ranking, in seconds. A dash is never.
+
+| Seed | Before | A grant every second epoch | After being outrun once | Both (kept) | Both, and a grant every epoch |
+|---|---|---|---|---|---|
+| 1, the test's | 48.2, 35.2; 4.0 | 44.0, 35.2; 4.0 | 35.3, 28.8; 4.0 | 35.3, 28.8; 4.0 | 35.3, 28.8; 4.0 |
+| 2 | 34.6, 36.2; 3.3 | 34.6, 36.2; 3.3 | 25.7, 32.2; 3.2 | 25.7, 32.2; 3.2 | 25.7, 32.2; 3.2 |
+| 3 | 28.4, 67.8; 4.0 | 28.4, 75.4; 4.0 | 27.1, 35.7; 3.3 | 27.1, 35.7; 3.6 | 27.1, 35.7; 3.6 |
+| 4 | 28.2, 27.0; 3.5 | 28.2, 27.0; 3.5 | 27.5, 30.4; 4.0 | 27.5, 30.4; 4.0 | 27.5, 30.4; 4.0 |
+| 5 | 30.1, 34.5; 3.3 | 30.1, 34.5; 3.3 | 26.1, 26.9; 4.1 | 26.1, 26.9; 4.1 | 26.1, 26.9; 4.1 |
+| 6 | 55.7, 60.7; 3.5 | -, -; 3.5 | -, -; 3.6 | 37.4, 39.4; 3.2 | 36.2, 36.8; 3.0 |
+| 7 | -, -; 3.6 | -, -; 3.5 | 85.4, 93.2; 3.2 | -, -; 3.2 | -, -; 3.2 |
+| 8 | 29.0, 35.5; 3.5 | 29.0, 35.5; 3.5 | 26.2, 35.8; **5.8** | 26.2, 35.8; **5.8** | 26.2, 35.8; **5.8** |
+| 21 | 26.4, 39.2; 3.6 | | 23.4, 35.2; 3.6 | 23.4, 32.4; 3.6 | 23.4, 32.4; 3.6 |
+| 22 | 61.5, -; 3.4 | | 32.3, 33.0; 3.5 | 30.5, 35.6; 4.9 | 30.5, 35.6; 3.1 |
+| 23 | 21.4, 26.6; 3.0 | | 21.4, 26.6; 3.0 | 21.4, 26.6; 3.0 | 21.4, 26.6; 3.0 |
+| 24 | 97.0, 101.2; **5.1** | | 97.0, 101.2; **5.1** | 97.0, 99.0; **5.1** | 98.3, 100.7; **5.1** |
+
+Ten of twelve seeds now meet the limit, and six did. The variant was chosen on these seeds. One more seed has a first ranking after 5 s. Being outrun once counts only where the queue rests half the time, so true epochs keep the old rule. The test is unchanged.
