@@ -80,3 +80,9 @@ Changes against 21001be6 on the new seeds 88101 to 88103, with the sizes of [the
 **IDs.** In `wide/id_turns_into_another_event`, no heavy ID turned on the seeds 13764, 90001 and 90002. On 90003, one of 31 went from "Crane incident at Trinity Shipyard" to building damage 39 km away.
 57703f77 has no such ID on that seed. The event had faded for 21 epochs, with "crane" among its names. Five reports of another crane, one of them pinned, then revived it, and its height was reset.
 By reading, `knowAgain` did that, since `liesElsewhere` needs two pins. No fix was tried.
+
+## The passer-by's rule is undone
+
+Three model testers in turn broke it, and it was narrowed twice. The last showed that five victims 1.5 km apart, each "in the water near Walmart", were still one row, since any one shared word sufficed.
+The words of sixteen tellers of one child differ as much as those of five victims, and in doubt events stay apart. So the rule is deleted, with its byte in votes and in the catalog. Its last form is in 0e76e9f3. `one-child-in-many-rows` is open again.
+Three tests of the rule went with it, and `events.TestVictimsNearOneNameHaveARowEach` has the tester's stories. No world was scored again.

@@ -51,3 +51,18 @@ It tried no change of members, restore, rolled-back disk or five hubs.
 
 A second tester made four runs, one of them with the race detector, and no ranking or photo was flagged. Seed 31004, with `--carry`, had C22 too, eight times. Seed 31001 had R2, O4, O5 and C22 at a link of 12,000 bytes, after only 60 s to settle. One list of unowned scenes was out of order.
 Its own scripts put rulings, new rules, restarts and a leader's death between the learning cut and the cut, and stalled slow links among 100 cloudlets. They found nothing.
+
+## Those flags, traced
+
+A model tester ran seeds 52101 to 52106 at 57703f77. No score differed from the recount, no report was lost, and no budget was exceeded. It narrowed its copy of the checker in six places, which nobody else has read.
+
+| Flag | Trace |
+|---|---|
+| C22 | A bug: a cloudlet deleted its replies at a switch. Fixed |
+| OP1 | Two bugs: a receipt's reader, and a cut-off hub, reopened closed calls. Fixed |
+| SC4, P3 | The checker's. `show=news` has its own order, and the photo was an ended operation's |
+| R2, and O4 on 12,000 bytes | Only slow: 120 corrections took 15 to 17 epochs, and all arrived |
+| The other O4, and probably O6 | A wiped hub, which is a stated limit |
+| O5; R13 in seed 52106 | Not traced. In the second, a phone counted twice across a switch, in partial rankings |
+
+The recorder has not been run on the last of the fixes that followed.

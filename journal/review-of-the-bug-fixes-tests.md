@@ -40,3 +40,8 @@ A model reviewer that wrote none of the changes read them. It ran no test.
 - **Not done:** a test that a site's board heeds a settled call, and a mark for the words that Back can lose without scripts.
 
 Nobody else has read these last changes. The adapted script for a snapshot's loop was read by a second model. It changes only what triggers the stall, and is as strict.
+
+## The changes after that
+
+A model tester read those from dd2f1ac6 to 0e76e9f3, among them the ones above. Five are stricter, five as strict, and two follow from fixes. The sleeps of 2 s are slightly looser.
+Two cases that were added in this range went again with their fixes: a house's fire three epochs after a market's, and "the water is back in the house" as a flood. Both are read as at 57703f77, or as no flood.

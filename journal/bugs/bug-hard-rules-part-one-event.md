@@ -6,7 +6,7 @@
 |---|---|---|---|
 | A bridge that only evacuees still told of got a new ID | Reports from other towns were always a namesake's | They are the event's if they name its bridge or dam from within 30 km, or their cloudlet hears much of its town | `TestAnEventThatOnlyEvacueesStillTellOfKeepsItsID` |
 | A shelter away from its cloudlet burnt twice | The hub could not tell that the witnesses say "the shelter" too | `Features.Wording` tells it, and `findShelters` joins them | `TestAShelterAwayFromItsCloudletBurnsOnce`, `TestTheCloudletsOwnShelterIsNotDrawnAtAnother` |
-| One child at a chain store had a row for each teller | The hub could not tell "a child" from "my child" | `Features.Wording` tells it, and `gatherTellers` joins four or more in one town | `TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow` |
+| One child at a chain store had a row for each teller | The hub could not tell "a child" from "my child" | [Tried and undone](../exceptions-to-the-hard-rules.md#the-passer-bys-rule-is-undone) | Open, as `one-child-in-many-rows` |
 | A tanker's crash, fire and leak were three rows | Heavy unrelated kinds never joined | `areOfOneBlow` | `TestOneCrashWithSeveralTroublesIsOneRow`, `TestACrashTakesInNoFireBesideIt` |
 | A later house fire counted for a market's | Bare reports joined the one fire that had pins | They do not if they follow half a window's silence | `TestALaterFiresBareReportsNeverCountForAnEndedFire` |
 

@@ -7,3 +7,5 @@
 - **That fix had two faults,** which the next tester found. "A man who lives in Hammond is not breathing" was still drawn 46 km off. And "Pecan Street" in the box lost a good pin 3 km away (`here_drops_a_good_pin`). Now a town moves a call only if the story ends with a word of trouble and that town. The pin counts again beside a street or a name in the box, as it did before the fix for names.
 - **Left:** `here-beats-a-town-in-a-story`. Both wider rules that we tried drew evacuees in their home towns.
 - **Tests:** `feature.TestATownThatAStoryOnlyMentionsMovesNoCallFromHere` and `feature.TestAPinPlacesTheStreetOrBuildingThatBeatsTheTick`.
+
+**A third tester** showed that "My dad collapsed after being trapped in Hammond" still moved 46 km. A town now moves a ticked call only after "is" or "are" and a word of trouble, with no trouble or such verb before them. The test has four more texts. No tester has tried that.

@@ -132,24 +132,23 @@ func TestAnEventThatOnlyEvacueesStillTellOfKeepsItsID(t *testing.T) {
 	}
 }
 
-func TestOnePasserByWhomPeopleTellOfFromAroundTownIsOneRow(t *testing.T) {
+func TestVictimsNearOneNameHaveARowEach(t *testing.T) {
 	t.Parallel()
-	for text, rows := range map[string]int{
-		"A child is trapped in the storm drain behind Walmart|A boy is trapped in a drain at Walmart": 1,
-		"A man is trapped under a truck at Costco|Someone is pinned under a truck at Costco":          1,
-		"Hay una niña atrapada en un carro frente a Walgreens":                                        1,
-		"A woman is trapped in a car near Walmart|A man is trapped in a car near Walmart":             16,
-		"A man is trapped on a roof near Walmart|A man is trapped in a ditch near Walmart":            16,
-		"My son is trapped in his car behind Walmart":                                                 16,
-		"A woman is trapped in her house near Walmart":                                                16,
-		"A man is trapped and has missed his dialysis at DaVita":                                      16,
+	for _, text := range []string{
+		"A woman is trapped in a car near Walmart|A man is trapped in a car near Walmart",
+		"A man is trapped on a roof near Walmart|A man is trapped in a ditch near Walmart",
+		"A man is trapped in a car in the water near Walmart|A boy is trapped in a ditch in the water near Walmart",
+		"A woman is trapped in a car near Dollar General|A baby is trapped in a car near Dollar General",
+		"My son is trapped in his car behind Walmart",
+		"A woman is trapped in her house near Walmart",
+		"A man is trapped and has missed his dialysis at DaVita",
 	} {
 		eachSeed(t, text, 1, nil, func(s *scene) {
 			texts := strings.Split(text, "|")
 			for i := range int64(16) {
 				s.say(1, texts[int(i)%len(texts)], within(100, at(i%4*800, i/4*800)))
 			}
-			if r := s.after(2); len(r.Events) != rows || reportersOf(r.Events) != 16 {
+			if r := s.after(2); len(r.Events) != 16 || reportersOf(r.Events) != 16 {
 				s.t.Fatalf("%s", brief(r))
 			}
 		})
@@ -174,16 +173,6 @@ func TestPassersByAtOneChainInSeveralTownsShareNoRow(t *testing.T) {
 	})
 }
 
-func TestThoseWhoTellOfAPasserByJoinItsFewWitnesses(t *testing.T) {
-	t.Parallel()
-	const text = "A child is trapped in the storm drain behind Walmart"
-	eachSeed(t, text, 1, nil, func(s *scene) {
-		s.say(4, text, within(20, origin))
-		s.say(12, text, within(1500, origin))
-		s.wantAt(s.want(s.after(2), "rescue", 16)[0], 100, origin)
-	})
-}
-
 func TestVictimsAlongOneRoadHaveARowEach(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
@@ -191,15 +180,6 @@ func TestVictimsAlongOneRoadHaveARowEach(t *testing.T) {
 		s.say(1, who+" is trapped in a car on Airline Highway", within(0, at(0, int64(1500*i-3000))))
 	}
 	s.want(s.after(2), "rescue", 1, 1, 1, 1, 1)
-}
-
-func TestAnotherVictimAtTheSameNameGetsARowBesideAPasserBysTellers(t *testing.T) {
-	t.Parallel()
-	s := newScene(t, 1)
-	s.say(12, "A child is trapped in the storm drain behind Walmart", within(1500, origin))
-	s.rank()
-	s.say(1, "A woman is trapped in her car near Walmart", within(0, at(-2000, 0)))
-	s.want(s.after(2), "rescue", 12, 1)
 }
 
 func TestARescuesIDDoesNotBecomeANamesakesFire(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
-	"crest/internal/step/feature"
 )
 
 // ID names an event for ever. A lower ID is an older event.
@@ -210,8 +209,6 @@ type Reach struct {
 	Local bool `json:"local,omitempty"`
 	// Shelter is true if it is what those within NearKm mean by "the shelter", although it is not at their cloudlet.
 	Shelter bool `json:"shelter,omitempty"`
-	// Tellers, unless zero, is what all speak of who tell of a passer-by in it from around town, each with a pin where they stand.
-	Tellers feature.Term `json:"tellers_term,omitempty"`
 	// From is where they stand, for an event without a shape.
 	From *geo.Point `json:"from,omitempty"`
 }

@@ -286,7 +286,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	}
 	e := &m.events[h.event]
 	place, there := m.placeClue(h.event, f, h.grounds > 0)
-	if place == pinElsewhere && (AtShelter(f, site, m.sceneM) || writesHome(e, f, site) || writesFromAfar(e, f) || tellsOfPasserBy(e, f)) {
+	if place == pinElsewhere && (AtShelter(f, site, m.sceneM) || writesHome(e, f, site) || writesFromAfar(e, f)) {
 		place = roughlyElsewhere
 	}
 	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)

@@ -103,14 +103,11 @@ func (f Facilities) Nameless(report *feature.Features) bool {
 }
 
 // PleadsAtPin reports whether a report pleads for one person, has a good pin, and gives no landmark or address.
-// Strangers share its other names, such as a chain store's, so none of those takes it from its pin, or a passer-by's from its town.
+// Strangers share its other names, such as a chain store's, so none of those takes it from its pin.
 func (f Facilities) PleadsAtPin(report *feature.Features, sceneM int64) bool {
 	return report.Danger && report.IsOfOnePerson() && Precise(report, sceneM) &&
 		!slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return p.Address || f.NameClass(p) == Landmark })
 }
-
-// PasserByM is how far from a passer-by in danger, or from their cloudlet, people may stand who tell of them.
-const PasserByM = 9000
 
 // OwnStreetsM is how far from the ground of a flood or the like people mean it by its streets' names.
 const OwnStreetsM = 5000

@@ -229,11 +229,6 @@ func writesHome(e *ViewEvent, f *feature.Features, site *geo.Point) bool {
 	return site != nil && !f.Meant && distanceTo(e, *site) <= AfarM && site.Distance(f.Place) > AfarM && distanceTo(e, f.Place) > AfarM
 }
 
-// tellsOfPasserBy reports whether f's pin may be only where its sender stood, who tells of a passer-by in e's town.
-func tellsOfPasserBy(e *ViewEvent, f *feature.Features) bool {
-	return f.Wording == feature.OfAPasserBy && slices.Contains(f.Circumstances(), e.Reach.Tellers) && distanceTo(e, f.Place) <= PasserByM
-}
-
 // OnPlaceholder reports whether a report's pin is a point that devices give when they do not know where they are.
 func (m *Matcher) OnPlaceholder(f *feature.Features) bool {
 	return f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]

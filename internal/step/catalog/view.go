@@ -153,9 +153,6 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	if flags := e.Reach.flags(); flags != 0 { // Earlier releases' headers end before them.
 		header.Byte(flags)
 	}
-	if e.Reach.Tellers != 0 {
-		header.Byte(byte(e.Reach.Tellers))
-	}
 	entries = append(entries, string(header))
 	for _, d := range e.Shape {
 		w := start(discEntry, &d.Centre)
@@ -185,7 +182,7 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	return entries
 }
 
-const localFlag, shelterFlag, tellersFlag = 1, 2, 4
+const localFlag, shelterFlag = 1, 2
 
 func (r Reach) flags() (flags byte) {
 	if r.Local {
@@ -193,9 +190,6 @@ func (r Reach) flags() (flags byte) {
 	}
 	if r.Shelter {
 		flags |= shelterFlag
-	}
-	if r.Tellers != 0 {
-		flags |= tellersFlag
 	}
 	return flags
 }
@@ -263,9 +257,6 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		if r.More() {
 			flags := r.Byte()
 			e.Reach.Local, e.Reach.Shelter = flags&localFlag != 0, flags&shelterFlag != 0
-			if flags&tellersFlag != 0 {
-				e.Reach.Tellers = feature.Term(r.Byte())
-			}
 		}
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})

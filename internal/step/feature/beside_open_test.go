@@ -30,3 +30,11 @@ func TestATownWhereAPleaPutsItsTroubleBeatsTheTick(t *testing.T) {
 	}
 	knownbug.Always(t, "here-beats-a-town-in-a-story", wrong)
 }
+
+func TestAPlightThatIsOverIsNoCallBesideGoodNews(t *testing.T) {
+	var wrong error
+	if text := "We were trapped but the road is open"; ExtractorOf(rules.Default().Vocabulary()).Extract(&report.Report{Text: text}, nil).Danger {
+		wrong = fmt.Errorf("%q is a call", text)
+	}
+	knownbug.Always(t, "past-plight-is-a-call", wrong)
+}

@@ -96,9 +96,14 @@ func (r *reading) saysOnlyThatItIsAt(i int) bool {
 	return r.clauseStart(i) == 0 && (r.placedAt(i) || r.followsIn(i)) && !saysHere && !slices.ContainsFunc(r.tokens[:i], leadsElsewhere)
 }
 
-// endsWithTroubleAt reports whether a story's last words are such as "trapped in Hammond". Only that is sure enough to move a call far.
+// endsWithTroubleAt reports whether a story's last words are such as "is trapped in Hammond", with no other trouble before them.
+// Only that is sure enough to move a call far.
 func (r *reading) endsWithTroubleAt(h hit) bool {
-	return h.to == r.inBox && r.before(h.from-1).own.cue == cueBad
+	trouble, isTrouble := h.from-2, func(t token) bool { return t.own.cue == cueBad }
+	if h.to != r.inBox || trouble < 1 || !isTrouble(r.tokens[trouble]) {
+		return false
+	}
+	return slices.Contains([]string{"is", "are", "esta", "estan"}, r.tokens[trouble-1].own.text) && !slices.ContainsFunc(r.tokens[:trouble], isTrouble) && !r.anyWord(0, trouble-1, []string{"is", "are", "was", "were"})
 }
 
 // boxSurelyNamesAPlace reports whether the place box has a street, or a name that is none of a station's sort. The sender's pin may then be of it.

@@ -81,6 +81,10 @@ func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
 	for text, moves := range map[string]bool{
 		"My mother is trapped in Garza":                                             true,
 		"My son is not breathing right here in the gym. We lost our house in Garza": false,
+		"My dad collapsed after being trapped in Garza":                             false,
+		"My son is not breathing we were flooded in Garza":                          false,
+		"My son is not breathing our house is flooded in Garza":                     false,
+		"My son was injured in Garza":                                               false,
 		"A man has collapsed, his family is in Garza":                               false,
 		"A man who lives in Garza is not breathing":                                 false,
 		"Woman rescued in Garza is unconscious":                                     false,

@@ -32,9 +32,7 @@
 //     kinds that are both related to a third. A crash or a blast is one event with the fire, leak or blockage on its spot that goes by its name.
 //   - A group that only some guesses give a kind has none.
 //   - Households stay apart if they give different addresses, or are each in danger. Pinned pleas in different places are not
-//     joined by a name that is no landmark's or address, such as a chain store's. Four or more in one town who tell of "a child" or the like at such
-//     a name are one event, if they speak of one thing, such as a drain. They are not if they speak of a home, or the name is
-//     a street's, has more witnesses at one scene, or is used in other towns.
+//     joined by a name that is no landmark's or address, such as a chain store's.
 //   - "The shelter is on fire", with no pin, is at its cloudlet. It joins a shelter elsewhere in town if six witnesses, and at least as
 //     many, pin that with the same words at that cloudlet, and nobody at the cloudlet sees the fire or is caught in it.
 //   - Eight people who tell of one kind at one cloudlet, and give no place, count for the event in its town that has three quarters

@@ -50,9 +50,6 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	old := e.Reach
 	e.Reach = updateReach(&e, g, may)
 	e.Reach.Shelter = old.Shelter && may == extend || slices.ContainsFunc(g.bare, isAtPresumedShelter)
-	if e.Reach.Tellers = g.tellers; may == extend {
-		e.Reach.Tellers = cmp.Or(old.Tellers, g.tellers)
-	}
 	e.Reach.NearKm = max(e.Reach.NearKm, siteKm(&e, g.bySite()))
 	e.LogScore = s.updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names

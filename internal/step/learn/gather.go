@@ -86,7 +86,6 @@ func (s *sample) finishGroups(afar map[kindAtSite]int) {
 	s.partTroubles()
 	s.partHouseholds()
 	s.partStrayPleas()
-	s.gatherTellers()
 	s.keepStreetsAtHome()
 	s.findShelters()
 	s.placeBare(afar)

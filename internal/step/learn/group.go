@@ -41,8 +41,6 @@ type group struct {
 	onPointOf *use
 	// pieced is true if it was joined by all that its reports say, and not by their pins alone.
 	pieced bool
-	// tellers is as in catalog.Reach.
-	tellers feature.Term
 	// isUsurper is true if it was parted from an event whose ID it would have taken over.
 	isUsurper bool
 	// candidate is true for a would-be event.
