@@ -192,3 +192,10 @@ Each node was paused for 0.3 to 1.6 s about twice a minute, at a load of 90 to 1
 With epochs of 1 s, the restored hub gave the cloudlets 5 s to say what they remember. The only one that knew of the revocation called after 8.7 s. It had also needed 5 s at the test's start, so it was probably starved.
 
 The test is unchanged. The hub now waits at least 12 s, and with true epochs a minute as before. That costs up to 7 s more at such a start while a cloudlet is absent. The slow call was not staged, and a slower one would still be missed.
+
+## A lone hub's image that lost a call
+
+`TestALoneHubFromAnImageNoticesThatItLostACall` failed once in a full run at fbd472fd: the hub never said that a cloudlet remembers more. It had passed in the two runs before. **It is not traced, and not changed.**
+
+A guess: the test takes any change of the cloudlet's memo for a memory of the call. In 60 runs with a print, the memo had 4 facts before the call in nine, and 5 in the rest. So it can be behind the image, and a memo that only catches up would end the wait too soon. None of the 60 showed that.
+The test should wait for a memo with more facts than the image has. If it then still fails, the hub misses a loss, which would be a bug of the product.
