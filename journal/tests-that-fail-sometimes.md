@@ -195,7 +195,8 @@ The test is unchanged. The hub now waits at least 12 s, and with true epochs a m
 
 ## A lone hub's image that lost a call
 
-`TestALoneHubFromAnImageNoticesThatItLostACall` failed once in a full run at fbd472fd: the hub never said that a cloudlet remembers more. It had passed in the two runs before. **It is not traced, and not changed.**
+`TestALoneHubFromAnImageNoticesThatItLostACall` failed once in a full run at fbd472fd: the hub never said that a cloudlet remembers more.
 
-A guess: the test takes any change of the cloudlet's memo for a memory of the call. In 60 runs with a print, the memo had 4 facts before the call in nine, and 5 in the rest. So it can be behind the image, and a memo that only catches up would end the wait too soon. None of the 60 showed that.
-The test should wait for a memo with more facts than the image has. If it then still fails, the hub misses a loss, which would be a bug of the product.
+The test took any change of the cloudlet's memo for a memory of the call. A print in 150 runs beside load showed that the memo was one fact behind the image in 20. In 13 of those it was still behind when the test read it for comparison. If it then catches up before the call's edition comes, the wait ends, and the cloudlet truly knows no more than the image.
+
+That order did not come in those 150 runs, so **the failure is explained, but was not seen again.** The test now waits for a memo with more facts than the image has, and asserts the same. It passed 300 runs of 300 beside load. If it fails again, the hub has missed a loss.

@@ -12,6 +12,7 @@ import (
 
 	"crest/internal/base/durable/durabletest"
 	"crest/internal/hub/access"
+	"crest/internal/hub/ledger"
 	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -127,13 +128,29 @@ func TestHubsThatAreAllCopiedBackGoOnFromTheLongestLog(t *testing.T) {
 	r.awaitRestore(leader)
 }
 
+// These are where a memo has the last ranked epoch, and the number of the ledger's facts.
+const memoEpochAt, memoFactsAt = 25, 37
+
+// inMemo returns a number from the first cloudlet's memo, or 0 if it has none.
+func (r *rig) inMemo(at int) uint64 {
+	memo, _ := os.ReadFile(r.memoOf(0))
+	if len(memo) <= at+8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(memo[at:])
+}
+
 // awaitMemoOf waits until a cloudlet has been told that an epoch was ranked.
 func (r *rig) awaitMemoOf(epoch int64) {
-	const tipAt = 25
-	r.until("a cloudlet remembers the ranking", func(context.Context) bool {
-		memo, _ := os.ReadFile(r.memoOf(0))
-		return len(memo) > tipAt+8 && int64(binary.BigEndian.Uint64(memo[tipAt:])) >= epoch
-	})
+	r.until("a cloudlet remembers the ranking", func(context.Context) bool { return int64(r.inMemo(memoEpochAt)) >= epoch })
+}
+
+// factsOf counts those of a stopped hub.
+func (r *rig) factsOf(hub int) uint64 {
+	hubLedger, err := ledger.OpenReadOnly(r.copyDisk(hub))
+	r.must(err)
+	defer func() { r.must(hubLedger.Close()) }()
+	return hubLedger.Facts()
 }
 
 // The epoch is so long that only the call lies between the image and the kill.
@@ -141,16 +158,14 @@ func TestALoneHubFromAnImageNoticesThatItLostACall(t *testing.T) {
 	t.Parallel()
 	r := start(t, buildSettable(t), 1, "--epoch", "8760h")
 	ready := func() { r.until("the hub is ready", func(context.Context) bool { return r.isReady(0) }) }
-	memo := func() string { data, _ := os.ReadFile(r.memoOf(0)); return string(data) }
-	r.until("a cloudlet has a memo", func(context.Context) bool { return memo() != "" })
+	r.until("a cloudlet has a memo", func(context.Context) bool { return r.inMemo(memoFactsAt) > 0 })
 	r.kill(0)
-	putBack := r.image(0)
+	putBack, imaged := r.image(0), r.factsOf(0)
 	r.revive(0)
 	ready()
-	before := memo()
 	r.send("We are trapped on the roof, please send help")
 	r.shows("/v1/calls", "trapped")
-	r.until("a cloudlet remembers the call", func(context.Context) bool { return memo() != before })
+	r.until("a cloudlet remembers the call", func(context.Context) bool { return r.inMemo(memoFactsAt) > imaged })
 	r.kill(0)
 	putBack()
 	r.revive(0)
