@@ -64,10 +64,11 @@ func (s *server) graveScenes(ctx context.Context, reader access.Holder) (news pu
 	}
 	news.Items = make([]push.Item, len(wanting.Scenes))
 	for i, one := range wanting.Scenes {
-		item := push.Item{Type: push.GraveScene, Urgency: one.RankAt(wanting.Now).Urgency}
-		item.Describe = func() json.RawMessage { return s.describeScene(one, reader, wanting.Now) }
+		part := one.Unattended()
+		item := push.Item{Type: push.GraveScene, Urgency: part.RankAt(wanting.Now).Urgency}
+		item.Describe = func() json.RawMessage { return s.describeScene(one, part, reader, wanting.Now) }
 		item.Pin, item.WaverM = one.Pin()
-		for _, m := range one.Members {
+		for _, m := range part.Members {
 			key := push.CallKey(m.ID, standingOf(m, one.DestinationOf(m), wanting.Real[m.Row]))
 			item.Keys = append(item.Keys, key)
 			if m.Return.After != 0 || wanting.Real[m.Row] {
@@ -95,19 +96,20 @@ func standingOf(m *scene.Member, to scene.Destination, isRealInADrill bool) uint
 }
 
 // describeScene returns nil for one that has changed. One that cannot be described holds up no other.
-func (s *server) describeScene(one *scene.Scene, reader access.Holder, now time.Time) (data json.RawMessage) {
+func (s *server) describeScene(one, part *scene.Scene, reader access.Holder, now time.Time) (data json.RawMessage) {
 	err := contain.Run(func() error {
 		found, err := s.Calls.AsListed(one)
 		if err != nil {
 			return err
 		}
-		shown, err := s.showScene(found, reader, now, 0)
+		shown, err := s.showPart(found, part, reader, now)
 		if shown != nil && err == nil {
 			shown.Owner, shown.Teams = "", nil // A program must not take a team that has left for one that is on its way.
 			data = pushData(struct {
 				*shownScene
 				FormerTeams []string `json:"former_teams,omitempty"`
-			}{shown, teamsOf(one, reader)})
+				OtherTeams  []string `json:"other_teams,omitempty"`
+			}{shown, teamsOf(part, reader), teamsOf(one.Attended(), reader)})
 		}
 		return err
 	})
@@ -115,6 +117,20 @@ func (s *server) describeScene(one *scene.Scene, reader access.Holder, now time.
 		slog.Warn("cannot describe a scene for a webhook; it is tried again", "scene", one.ID(), "error", err)
 	}
 	return data
+}
+
+// showPart gives some of a scene's calls under the ID and the place of the whole.
+func (s *server) showPart(found calls.FoundScene, part *scene.Scene, reader access.Holder, now time.Time) (*shownScene, error) {
+	whole, err := s.showScene(found, reader, now, 0)
+	if whole == nil || err != nil || part == found.Scene {
+		return whole, err
+	}
+	found.Scene = part
+	shown, err := s.showScene(found, reader, now, 0)
+	if shown != nil {
+		shown.ID, shown.Title, shown.Place = whole.ID, whole.Title, whole.Place
+	}
+	return shown, err
 }
 
 // darkDistricts returns those of whose cloudlets a ranking counts none.

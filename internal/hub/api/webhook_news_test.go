@@ -110,14 +110,15 @@ func TestEachSceneThatWantsATeamHasBeenPushedSinceItCameBack(t *testing.T) {
 				t.Fatalf("seed %d: a second look pushed %v", seed, again)
 			}
 			for _, one := range decode[scenePage](t, d.get("/v1/scenes?households=99")).Scenes {
-				wantsTeam, since := true, 0
+				wantsTeam, isReopened, since := true, false, 0
 				for _, row := range one.Households {
 					wantsTeam, since = wantsTeam && (row.Owner == "" || closed[row.ID]), max(since, leftAt[row.ID])
+					isReopened = isReopened || closed[row.ID]
 				}
 				tellsOfIt := func(p told) bool {
 					return p.step >= since && p.Title == one.Title && slices.ContainsFunc(p.Calls, func(id string) bool { return slices.Contains(one.Calls, id) })
 				}
-				if isNew := func(p told) bool { return p.step == step && p.ID == one.ID }; wantsTeam && !slices.ContainsFunc(pushes, tellsOfIt) || !wantsTeam && slices.ContainsFunc(pushes, isNew) {
+				if isNew := func(p told) bool { return p.step == step && p.ID == one.ID }; wantsTeam && !slices.ContainsFunc(pushes, tellsOfIt) || !wantsTeam && !isReopened && slices.ContainsFunc(pushes, isNew) {
 					t.Fatalf("seed %d: after %s, the scene %v has these pushes: %v", seed, strings.Join(story, ", "), one, pushes)
 				}
 			}
@@ -133,6 +134,63 @@ func TestAReopenedSceneIsPushedAsNobodys(t *testing.T) {
 	d.Call("p0", pleaAt(2, "ana", 10))
 	if pushed := d.look(); len(pushed) != 1 || pushed[0].Owner != "" || !strings.Contains(string(d.queue.Waiting[0].Data), `"former_teams":["Boat 3"]`) {
 		t.Errorf("it pushed %v", pushed)
+	}
+}
+
+// Whatever teams the neighbours have, a caller who writes again after a closing is pushed, once, and no team's call is.
+func TestEachReopenedCallIsPushedBesideAnyTeam(t *testing.T) {
+	for seed := range uint64(8) {
+		d, dice := newDispatcher(newHub(t)), rand.New(rand.NewPCG(seed, 2))
+		const phones = 4
+		isClosed, hasTeam, seq := map[string]bool{}, map[string]bool{}, uint64(phones)
+		for phone := range uint64(phones) {
+			d.Call("p0", pleaAt(phone+1, fmt.Sprint("phone-", phone), 10))
+		}
+		d.look()
+		for range 20 {
+			phone := dice.IntN(phones)
+			id, wanted := fmt.Sprint("C-p0-", phone+1), 0
+			decide := func(fields string) {
+				if w := d.do(http.MethodPost, "/v1/calls/"+id, `{"by": "Ruiz", `+fields+`}`); w.Code != http.StatusOK {
+					t.Fatalf("seed %d, %s: %d %s", seed, fields, w.Code, w.Body)
+				}
+			}
+			switch {
+			case isClosed[id]:
+				seq, wanted, isClosed[id] = seq+1, 1, false
+				d.Call("p0", pleaAt(seq, fmt.Sprint("phone-", phone), 10))
+			case dice.IntN(2) == 0:
+				decide(`"state": "acknowledged", "owner": "Boat 3"`)
+				hasTeam[id] = true
+			default:
+				decide(`"state": "closed"`)
+				isClosed[id], hasTeam[id] = true, false
+			}
+			pushed := d.look()
+			if wanted == 1 && (len(pushed) != 1 || !slices.Contains(pushed[0].Calls, id)) || len(d.look()) > 0 {
+				t.Fatalf("seed %d: %s is reopened, with teams at %v, and it pushed %v", seed, id, hasTeam, pushed)
+			}
+			for _, one := range pushed {
+				if one.Owner != "" || slices.ContainsFunc(one.Calls, func(id string) bool { return hasTeam[id] }) {
+					t.Fatalf("seed %d: with teams at %v, it pushed %v", seed, hasTeam, one)
+				}
+			}
+		}
+	}
+}
+
+func TestAReopenedCallsPushNamesItsSceneAndTheTeamThere(t *testing.T) {
+	d := newDispatcher(newHub(t))
+	d.Call("p0", pleaAt(1, "ana", 10), pleaAt(2, "ben", 10))
+	d.do(http.MethodPost, "/v1/calls/C-p0-2", `{"by": "Ruiz", "state": "closed", "owner": "Boat 2"}`)
+	d.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "Ruiz", "state": "acknowledged", "owner": "Boat 3"}`)
+	d.Call("p0", pleaAt(3, "ben", 10))
+	if pushed := d.look(); len(pushed) != 1 || pushed[0].ID != "S-p0-1" || !strings.Contains(string(d.queue.Waiting[0].Data), `"former_teams":["Boat 2"],"other_teams":["Boat 3"]`) {
+		t.Fatalf("it pushed %v", pushed)
+	}
+	d.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "Ruiz", "state": "closed"}`)
+	if pushed := d.look(); len(pushed) > 0 {
+		t.Errorf("once the team had left, it pushed the same call again: %v", pushed)
 	}
 }
 

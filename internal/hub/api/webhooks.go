@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,11 +18,6 @@ const mostWebhooks, mostURLBytes = 32, 2000
 
 func (s *server) webhookTokens() []access.Token {
 	return slices.DeleteFunc(slices.Clone(s.Ledger.Tokens()), func(t access.Token) bool { return t.Webhook == nil })
-}
-
-// sendsInClear reports whether personal details would leave the hub's machine without TLS.
-func sendsInClear(role access.Role, to *url.URL) bool {
-	return !role.Redacted() && to.Scheme != "https" && to.Hostname() != "localhost" && !net.ParseIP(to.Hostname()).IsLoopback()
 }
 
 func (s *server) showWebhook(t access.Token) access.WebhookStatus {
@@ -41,9 +35,9 @@ func (s *server) showWebhook(t access.Token) access.WebhookStatus {
 // webhookTroubles leaves out addresses and causes, since any reader sees a trouble.
 func (s *server) webhookTroubles() (troubles []health.Trouble) {
 	for _, t := range s.webhookTokens() {
-		if to, err := url.Parse(t.Webhook.URL); err == nil && sendsInClear(t.Role, to) { // An earlier release has added it.
+		if t.Webhook.Exposes(t.Role) { // An earlier release has added it.
 			troubles = append(troubles, health.WebhookInClear.At(s.Hub, fmt.Sprintf(
-				"The webhook %q sends callers' details unencrypted. Add it again with an https address, and remove this one.", t.Name)))
+				"The webhook %q is sent no names, addresses or exact positions, since they would go unencrypted. Add it again with an https address, and remove this one.", t.Name)))
 		}
 		switch failure, isGone := s.Ledger.PushFailure(t.Hash); {
 		case isGone:
@@ -85,7 +79,7 @@ func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !asked.Role.IsFeed():
 		return fail(http.StatusBadRequest, "a webhook's role is feed, or exact-feed for exact positions and personal details")
-	case sendsInClear(asked.Role, to):
+	case access.Webhook{URL: asked.URL}.Exposes(asked.Role):
 		return fail(http.StatusBadRequest, "an exact webhook would send callers' names, numbers and addresses to %s unencrypted; give an https address, "+
 			"or that of a tunnel on each hub's own machine, such as http://127.0.0.1:8080", to.Host)
 	case asked.Districts != nil && asked.Districts.All():

@@ -9,7 +9,7 @@ import (
 	"crest/internal/model/scene"
 )
 
-// Wanting has the scenes that want a team, the gravest first, without those of floods.
+// Wanting has the scenes that are unattended, wholly or in part, the gravest first, without those of floods.
 type Wanting struct {
 	Scenes []*scene.Scene
 	// Now is the time up to which their waits are counted.
@@ -29,7 +29,7 @@ func (r *Register) Wanting(ctx context.Context, districts access.Districts, urge
 			found = Wanting{Now: now.Truncate(waitStep), Partial: g.isPartial}
 			order := g.orderAt(found.Now, false)
 			for i := 0; i < len(order) && !order[i].Last && order[i].Urgency >= urgency; i++ {
-				if s := &order[i]; keeps(s) && (!s.hasTeam || s.WantsTeam()) {
+				if s := &order[i]; keeps(s) && (!s.hasTeam || s.hasNews && isGrave(s.Unattended(), urgency, found.Now)) {
 					found.Scenes = append(found.Scenes, s.Scene)
 				}
 			}
@@ -41,6 +41,14 @@ func (r *Register) Wanting(ctx context.Context, districts access.Districts, urge
 		return err
 	})
 	return found, err
+}
+
+func isGrave(part *scene.Scene, urgency int, now time.Time) bool {
+	if part == nil {
+		return false
+	}
+	rank := part.RankAt(now)
+	return !rank.Last && rank.Urgency >= urgency
 }
 
 func (r *reader) realRowsOf(scenes []*scene.Scene) map[uint64]bool {

@@ -2,7 +2,6 @@ package webhook
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -70,7 +69,7 @@ func (p *Pusher) start(ctx context.Context, all *sync.WaitGroup, t access.Token)
 	if inherited.IsGone {
 		return stop
 	}
-	out := newOutbox(inherited.Waiting)
+	out := newOutbox(sendable(t, inherited))
 	all.Go(func() { p.fill(ctx, t, out) })
 	all.Go(func() { defer stop(); p.note(ctx, t, out) })
 	for _, of := range push.Types {
@@ -82,8 +81,9 @@ func (p *Pusher) start(ctx context.Context, all *sync.WaitGroup, t access.Token)
 
 // fill queues what is new to a webhook.
 func (p *Pusher) fill(ctx context.Context, t access.Token, out *outbox) {
-	news, watch := p.NewsFor(t.Holder), push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text, Sender: out}
-	for {
+	holder, newID := reader(t)
+	news, watch := p.NewsFor(holder), push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: newID, Sender: out}
+	for p.expireExposing(ctx, t) {
 		changed := p.Ledger.Changed()
 		p.Ledger.AwaitRanking(ctx)
 		var change push.Change
@@ -99,7 +99,7 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, out *outbox) {
 		}
 		rest := min(max(lookEvery, restsPerLook*time.Since(began)), longestRest)
 		isNoted := p.commit(ctx, t, change)
-		out.follow(p.Ledger.Sending(t.Hash).Waiting)
+		out.follow(sendable(t, p.Ledger.Sending(t.Hash)))
 		if !sleep.For(ctx, rest) {
 			return
 		}

@@ -6,12 +6,25 @@ import (
 	"crest/internal/model/geo"
 )
 
-// WantsTeam reports whether nobody has it. A team that had a call before its closing has left, unless a commander has since seen that it is open again.
-func (s *Scene) WantsTeam() bool {
-	return !slices.ContainsFunc(s.Members, func(m *Member) bool {
-		teamHasLeft := m.Return.Reopened && m.Open && m.Unread
-		return m.Owner != "" && !teamHasLeft
-	})
+// Unattended returns what wants a team, or nil. That is the whole scene if nobody has it.
+// A team is taken to see to all who are there, unless one whose call was closed has written again. Then it is the calls that no team has.
+func (s *Scene) Unattended() *Scene {
+	if !slices.ContainsFunc(s.Members, (*Member).hasTeam) {
+		return s
+	} else if !slices.ContainsFunc(s.Members, (*Member).isBackUnseen) {
+		return nil
+	}
+	return newScene(slices.DeleteFunc(slices.Clone(s.Members), (*Member).hasTeam))
+}
+
+// A team that had a call before its closing has left, unless a commander has since seen that it is open again.
+func (m *Member) hasTeam() bool { return m.Owner != "" && !m.isBackUnseen() }
+
+func (m *Member) isBackUnseen() bool { return m.Return.Reopened && m.Open && m.Unread }
+
+// Attended returns the calls that a team has now, which may be none.
+func (s *Scene) Attended() *Scene {
+	return newScene(slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return !m.hasTeam() }))
 }
 
 // Destination is what a call says of where a team would be sent.
