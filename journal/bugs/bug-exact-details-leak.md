@@ -12,4 +12,13 @@
 
 **Cost.** A dispatch system without TLS needs a tunnel from each hub.
 
-**Left.** Such a webhook that an earlier release added goes on sending, and is the trouble `webhook-in-clear`. Stopping it would cut a dispatch system off from grave scenes in the middle of an upgrade.
+## A webhook that an earlier release had taken went on sending in clear
+
+At first it was only made the trouble `webhook-in-clear`, since stopping it would cut a dispatch system off from grave scenes in the middle of an upgrade.
+
+**Fix.** It is sent what a plain feed is. The receiver still hears of each grave scene, and can read the details with a token. The exact pushes that the earlier release left waiting expire before the first look, and what is still so is pushed anew. They cannot be redacted afterwards, and a look before the expiry would have marked their calls as told.
+A prefix of the ID tells the new pushes from the old, so the ledger's format is the same, and a change of leader repeats nothing.
+
+**Test.** `api.TestAnEarlierReleasesExactWebhookWithoutTLSIsSentEachSceneAndNoDetails`.
+
+**Cost.** Such a receiver gets no house numbers or exact positions until the webhook is added again with `https`. The changelog says to do that before the upgrade.
