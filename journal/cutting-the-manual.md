@@ -48,7 +48,7 @@ We ran the guides' commands on one machine, but not `install`, systemd, Kannel, 
 
 Comparing the sources found three more. The OpenAPI file let eight rankings on demand wait, and the code 256. The table of formats gave photo messages as 4, and the code 5. Two pages disagreed on the token of a hub that is cut off for a week.
 
-Three testers then followed the guides, and their remarks added about 450 words. Two kinds of fault recurred:
+Three model testers then followed the guides, and their remarks added about 450 words. Two kinds of fault recurred:
 
 - **A step in the wrong place.** The advice to install the fleet's release came after the commands for a restore. The tester skipped it, and the hubs fell back to the old program.
 - **An example that worked only where we wrote it.** `--config p1.json` fails on a machine that `install` has set up. The programmers' guide used another folder than the README, and the reviewers' guide a file that it never showed.

@@ -68,7 +68,7 @@ The torture's judge follows one history, by some 20 kinds of promise. Teaching e
 - A correction that named a drill's report by its `seq` was refused as another sender's. That is just what an actor in real danger would send. It is now saved as a report of its own.
 - A hub that had just rebooted dated a switch by the last time that it knew, two minutes early (seed 26). It now waits until it is sure of the time.
 - After a restore from an earlier operation, the witness's trace put the later one's event names into the earlier one's record, where a purge missed them (seeds 18 and 28).
-- A drill was refused only if the last ranking lacked a cloudlet. A tester cut a link, sent a plea and started a drill within the epoch. The plea came in as an exercise, and the next switch dropped it. The hubs now call the roll first, and that leaves a few seconds in which a link can fail. So the time no longer decides alone: a cloudlet notes the last report that it saved before its form said "exercise", and calls up to there outlast the drill. For copies and bundles, an ended drill names the cloudlets that never followed it.
+- A drill was refused only if the last ranking lacked a cloudlet. A model tester cut a link, sent a plea and started a drill within the epoch. The plea came in as an exercise, and the next switch dropped it. The hubs now call the roll first, and that leaves a few seconds in which a link can fail. So the time no longer decides alone: a cloudlet notes the last report that it saved before its form said "exercise", and calls up to there outlast the drill. For copies and bundles, an ended drill names the cloudlets that never followed it.
 - Such a call outlasted one drill and was dropped after a second, if its cloudlet was away for all of that one (seed 23). The hub had believed only a note about the drill that was ending.
 - A cloudlet that had yet to follow sent its drill's calls to the desk of a hub in a minority, which showed them, and whose index a purge missed. Desks now have the ledger's filter, and a purge deletes their folders.
 - A `Learn` had read reports that no ranking then counted. They went to the next operation, and its purge left the first one unverifiable (seed 68). A report now stays until the operation in which it was saved is purged too.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found five ways to send a boat to the wrong house, or to hide a call behind another's team. All had one root: the rules for later words, kin, corrections and all-clears knew only calls. A possible plea had a second, smaller set of rules, and stopped being anything once its sender called.
+Model testers found five ways to send a boat to the wrong house, or to hide a call behind another's team. All had one root: the rules for later words, kin, corrections and all-clears knew only calls. A possible plea had a second, smaller set of rules, and stopped being anything once its sender called.
 
 ## Options
 

@@ -1,4 +1,4 @@
-# The real files, by eye
+# The real files, read by a model
 
 ## Method
 

@@ -2,7 +2,7 @@
 
 The goal is that true top events are neither split nor fused. Real output is never that clean, so the
 scorer needs thresholds. They were chosen by argument before any ranking was scored, and were not fitted
-to crest's results. `docs/workloads.md` gives the definitions, and `score_test.go` has hand-made cases
+to crest's results. [The package](../internal/workload/score/doc.go) gives the definitions, and `score_test.go` has small cases
 with known answers.
 
 | Choice | Rejected | Why |

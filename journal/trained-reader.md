@@ -168,7 +168,7 @@ nor water. News lines score 0.56 there and messages 0.72.
 
 ### Calls on the daily workload
 
-Of 20,000 generated reports (seed 5), matched to the generator's wordings, which we labelled by hand:
+Of 20,000 generated reports (seed 5), matched to the generator's wordings, which are model-labelled:
 
 | | Share of all reports | Read as danger before | Now |
 |---|---|---|---|

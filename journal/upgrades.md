@@ -7,7 +7,7 @@ The program is 60 MB, and 20.8 MB compressed: 54 minutes of a whole 64 kbps budg
 
 ## The patch
 
-Two stripped linux/amd64 builds, 66f3f75f (59.4 MB) and one with this round's first features (60.6 MB). One run each on a loaded machine; `BenchmarkMake` in `upgrade/patch` takes the two as `OLD` and `NEW`.
+Two stripped linux/amd64 builds, 66f3f75f (59.4 MB) and one with a few more features (60.6 MB). One run each on a loaded machine; `BenchmarkMake` in `upgrade/patch` takes the two as `OLD` and `NEW`.
 
 | Way | Bytes | Time to make |
 |---|---|---|

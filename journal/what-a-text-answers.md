@@ -6,7 +6,7 @@
 
 | Option | Result |
 |---|---|
-| Longer lists of yeses and noes | They took 0 of a tester's 11 everyday yeses, and any list misses the next one in silence. The lists stay, but only spare the second question |
+| Longer lists of yeses and noes | They took 0 of a model tester's 11 everyday yeses, and any list misses the next one in silence. The lists stay, but only spare the second question |
 | Every unclear text makes a call at once | The manual's own "I feel dizzy", "12 Oak Street", "No" would be a call |
 | Ask again without end | Two machines would text each other for ever |
 | Receipts count as the last thing sent | A yes after a call for somebody else would be lost again. A receipt asks no question |

@@ -4,7 +4,7 @@
 
 A scratch build put a switch at the top of 78 functions of `step/learn`, each one rule. With each off in turn it ranked 16 worlds: 3 light ones of `gulf`, the 9 other worlds at 3,000 reports an hour, 2 nights, and `gulf` and `evacuated` at 20,000.
 For the 42 rules that are a yes or no, it also ran each quick scripted test in which the rule ever says yes, San Diego's among them. Those that no test needed were then tried on heavier worlds and the small scenes.
-Conditions inside a function were not switched, and the Haiti and Houston files were only read by eye, with all rules on.
+Conditions inside a function were not switched, and the Haiti and Houston files were only read by a model, with all rules on.
 
 The guess was that a third would earn nothing. Thirty-one changed no figure of any world, but most of those are all that passes some scripted test, or act only on districts at a heavy load.
 

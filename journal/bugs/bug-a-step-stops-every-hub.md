@@ -1,6 +1,6 @@
 # Any failure of a step stopped every hub, and the calls
 
-- **Found by** a model's design review, after the testers `store` and `ranking` had each found a panic.
+- **Found by** a model's design review, after model testers of the store and the rankings had each found a panic.
 - **It showed** so: Each hub that led died on the same input, at every start. A panic in the reader would do the same to a cloudlet.
 - **Cause:** Nothing caught a step's panic, and its errors ended the hub.
 - **Fix:** A failed `Learn` is skipped, a failed `Rank` is repeated as `Count`, and an epoch that cannot be counted waits in the backlog. A step that the ledger refuses goes the same way. A panic elsewhere in the rounds starts them again after 10 s. A report that panics the reader becomes a call. Tests and fuzzers still see that panic, and the simulator fails on any failed step.

@@ -1,6 +1,6 @@
 # Reports after `crest accept-clock` counted for past epochs
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: They were in no live ranking.
 - **Cause:** Cloudlets read the hub's clock only every few minutes.
 - **Fix:** A step of the clock ends the links, and a new link begins with a reading. The command returns 3 s later.

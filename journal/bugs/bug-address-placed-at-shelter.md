@@ -1,6 +1,6 @@
 # A trapped person's address was put at the sender's shelter
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** "I am at Egret School. My mother is trapped at 20 Oak Street" was mapped at the school. Of two addresses, the first was taken even
 if it was denied.

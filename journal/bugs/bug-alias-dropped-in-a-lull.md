@@ -1,6 +1,6 @@
 # An alias that was dropped in a lull or a cut swapped an ID
 
-- **Found by** the model tester `core10`. It is what the fix of bug-dropped-alias-swaps-id.md left.
+- **Found by** a model tester of the core. It is what the fix of bug-dropped-alias-swaps-id.md left.
 - **It showed** so: An alias had joined two fires. It was dropped while one had no reports, or its cloudlet was cut off. The other then kept the joint ID and position.
 - **Cause:** The IDs were given back only by the first `Learn` under the new words, and that needed reports of both.
 - **Fix:** An event that an alias joins keeps the entries of its parts (`Event.Joined`). Once the rules no longer read their titles as one name, `Learn` puts those entries back and announces the split, whatever reports there are.

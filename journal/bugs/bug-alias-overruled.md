@@ -1,6 +1,6 @@
 # Evidence overruled an alias
 
-**Found by.** The model tester `ranking`. A second model tester found that it did nothing at a distant cloudlet.
+**Found by.** A model tester of the rankings. A second model tester found that it did nothing at a distant cloudlet.
 
 **How it showed.** Forty unpinned reports by the alias split the event, and took its ID.
 

@@ -1,6 +1,6 @@
 # Events that were over hid new ones
 
-- **Found by** the model tester `ranking`.
+- **Found by** a model tester of the rankings.
 - **It showed** so: After 25 events got the all-clear, five new rescues were in no row, nothing was `unresolved`, and the CAP message was a Cancel.
 - **Cause:** Learning set its bar from all sampled reports, ended or not. Having seen every unmatched report then switched the guards off.
 - **Fix:** A sample brings its senders' later corrections and disputes (`tally/standing.go`), and the bar rests on votes that count. After the count, unmatched groups are weighed against the exact threshold (`step/leftovers.go`), learnt from once more by the counted scores, and else listed. If the threshold collapses after the learning cut, the step samples again.

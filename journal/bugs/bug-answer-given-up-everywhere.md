@@ -1,6 +1,6 @@
 # An answer that one gateway could not text was texted by none
 
-- **Found by** reading the code (K20).
+- **Found by** reading the code.
 - **Cause:** After a day of any failure, a cloudlet told the hubs that the answer was texted.
 - **Fix:** A cloudlet keeps trying while its gateway is down. After a day of refusals it stops, and tells nobody else to.
 - **Test:** `sms.TestOnlyARefusedAnswerIsGivenUpAndOnlyHere`.

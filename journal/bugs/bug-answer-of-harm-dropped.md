@@ -1,6 +1,6 @@
 # A plea in an answer about safety was left out
 
-**Found by.** The model tester `clients12`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** "We have not been rescued" or "Yes but my son is having a seizure" under "Is everyone safe?", and "No - baby not breathing" under "Anyone hurt?", made no call, and were not saved.
 

@@ -1,6 +1,6 @@
 # Whoever sends as a caller's `reporter` reads later answers
 
-This is K30, from a review of the documents' limits. Nothing was changed.
+This came from a review of the documents' limits. Nothing was changed.
 
 `reporter` is all that ties a program's messages together. A caller's second message and a stranger's under the same `reporter` are the same bytes, so no hub can answer one and not the other.
 Answering only the first message's receipt would leave a caller who kept only the newest code without the answer.

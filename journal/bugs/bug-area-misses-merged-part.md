@@ -1,6 +1,6 @@
 # An area's ranking was empty over half of a merged flood
 
-**Found by.** The model testers `ranking` and `history`.
+**Found by.** Model testers of the rankings and clients' records.
 
 **How it showed.** After a merge, the box around one stretch had all 350 reporters and the other none.
 

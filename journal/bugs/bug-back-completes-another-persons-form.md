@@ -1,6 +1,6 @@
 # Back, for the next person, replaced the last one's call
 
-**Found by.** the model tester `calls2`
+**Found by.** A model tester of the calls
 
 **How it showed.** A volunteer went Back, added the next person's phone and sent. It was saved as a correction.
 

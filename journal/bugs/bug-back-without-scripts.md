@@ -1,6 +1,6 @@
 # Without scripts or cookies, Back showed the last person's form
 
-**Found by.** The model tester `form`, as a part of bug-back-exposes-last-report.md.
+**Found by.** A model tester of the form, as a part of bug-back-exposes-last-report.md.
 
 **How it showed.** After "Finish", Back showed the text and the contact. Without cookies, the sender's reports before the last could also still be taken back.
 

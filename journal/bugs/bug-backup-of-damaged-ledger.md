@@ -1,6 +1,6 @@
 # A backup of a damaged ledger replaced a sound one
 
-- **Found by** the model tester `hubs`.
+- **Found by** a model tester of the hubs.
 - **It showed** so: After one flipped bit, `crest backup` exited 0 with a file that `crest restore` refused. The same damage at a leader stopped each hub that
   was sent its snapshot.
 - **Cause:** A copy summed the stored bytes without checking them, and Raft stores a snapshot before it loads it.

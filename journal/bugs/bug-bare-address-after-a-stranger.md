@@ -12,4 +12,4 @@
 - **Cost:** A caller who writes "my battery is low" and then an address has two rows.
 - **Left:** A bare address after a plea, or after words about a rescue, fills its row, whoever typed it. Only a `reporter` for each person ends that.
 - **Kept on purpose:** A later remark may be read as a plea. With no place or contact, it gets a row beside its device's first call, as its [kin](bug-graver-plea-lacks-its-address.md). Joining them would also join a stranger's "we cannot get out".
-- **No fix exists for what is left** (K8). A plea and then "5 Oak Street", under one `reporter`, are the same bytes whether the caller or a stranger typed the second. `TestABareAddressGoesOnFromTheLastMessage` wants the caller's to fill the row, and the marked `TestAStrangersBareAddressFillsNoRow` sends the same reports. The form parts people by Finish, and SMS by number.
+- **No fix exists for what is left**. A plea and then "5 Oak Street", under one `reporter`, are the same bytes whether the caller or a stranger typed the second. `TestABareAddressGoesOnFromTheLastMessage` wants the caller's to fill the row, and the marked `TestAStrangersBareAddressFillsNoRow` sends the same reports. The form parts people by Finish, and SMS by number.

@@ -1,6 +1,6 @@
 # The list of calls hid a held call's later messages
 
-**Found by.** The model tester `clients5`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** While a cloudlet held reports for its mirror, a row showed only its first text, and Close succeeded over "my 3 kids are still trapped".
 

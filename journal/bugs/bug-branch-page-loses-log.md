@@ -1,6 +1,6 @@
 # One flipped bit in a branch page cost the whole log
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** The repair gave up 5,000 intact reports. With a mirror it fetched them one at a time, for over an hour.
 

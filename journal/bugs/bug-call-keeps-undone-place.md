@@ -1,6 +1,6 @@
 # A call stayed where an undone `add-place` had put it
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: Its event moved, and the call stayed 75 km off.
 - **Cause:** The gazetteer's point travelled as the call's own.
 - **Fix:** A call names the listed place that it took its position from, and the hub looks that up in the newest rules for rows and areas.

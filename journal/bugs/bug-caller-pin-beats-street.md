@@ -1,6 +1,6 @@
 # The caller's position beat the scene's street
 
-**Found by.** The model tester `blind12`.
+**Found by.** A model tester.
 
 **How it showed.** With "Caller Latitude" and "Incident Street", the call was pinned where the caller was.
 

@@ -1,6 +1,6 @@
 # A make of car was a place
 
-- **Found by** the model tester `clients`.
+- **Found by** a model tester of the clients.
 - **It showed** so: "Trapped in Toyota Camry" named a place, which strangers in like cars shared.
 - **Cause:** Capitals after "in" mark a name.
 - **Fix:** A run with a common make and no facility, that somebody is in or owns, is no name.

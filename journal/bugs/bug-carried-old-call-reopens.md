@@ -1,6 +1,6 @@
 # A closed call of 62bce8a opens again when its cloudlet's export is imported
 
-- **Found by** the model tester `operator10`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: Five calls were closed before the upgrade. Their cloudlet was then retired and its export imported at another, and all five were open.
 - **Cause:** The hub knows a carried call by its origin, which that release did not send.
 - **Fix, in part:** A call that [is read again](bug-upgrade-keeps-stale-all-clear.md) gets its origin. That covers a cloudlet's last six hours before the upgrade.

@@ -1,6 +1,6 @@
 # Imported words from before a call passed for its newest
 
-- **Found by** the model tester `clients12`.
+- **Found by** a model tester of the clients.
 - **It showed** so: People wrote "We are safe" or gave their home address, and later called. Their cloudlet's export was imported at another, which reopened their rows and gave them those words and that address. A hotline's log did the same with each phone's earlier rows.
 - **Cause:** An import stamps all with one time, so they seemed to follow the call that the hub had told of.
 - **Fix, in part:** A word that lies before its sender's first call in the same log is not sent. An imported word of someone who called elsewhere, or with an earlier `time` than the call's, fills no row and is not its `latest_text`.

@@ -1,6 +1,6 @@
 # A key or a click acted on another household's call
 
-- **Found by** the model tester `board`.
+- **Found by** a model tester of the board.
 - **It showed** so: After a redraw, Enter acknowledged a new call or undid another ruling, and the button under the pointer became another row's.
 - **Cause:** The focus was restored to the first button with the same HTML. Only some redraws heeded the pointer, and only for 5 s.
 - **Fix:** Each row has a key, which the focus follows. One place decides whether a redraw waits, and shows a notice if it does. A click is refused if another row was there within a second.

@@ -1,6 +1,6 @@
 # A wrong wall clock at boot moved the fleet for good
 
-- **Found by** the model testers `hubs` and `core`.
+- **Found by** model testers of the hubs and the core.
 - **It showed** so: A lone hub that booted a day ahead, or two of five, gave complete and empty rankings. A restore without a witness set the clock back.
 - **Cause:** The clock took the median of the hubs that it had heard, and nothing told a wrong clock from an outage.
 - **Fix:** It takes the latest time that a majority of all hubs have reached. After a boot, the leader first takes links without giving the time, and the

@@ -1,6 +1,6 @@
 # A clone passed as complete while its original was silent
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** The original was paused with 20 reports that no hub had counted. A copy of its files ran, and a complete ranking counted 10 of 30.
 

@@ -1,6 +1,6 @@
 # An event that was closed while its cloudlet was away returned as late
 
-**Found by.** The model tester `board`.
+**Found by.** A model tester of the board.
 
 **How it showed.** The revisions of epochs before the ruling announced it as late, and the board showed it above the live ranking.
 

@@ -1,10 +1,10 @@
 # Closed reports counted again for a neighbour that grew
 
-- **Found by** the model tester `core12`. 62bce8a has it too.
+- **Found by** a model tester of the core. 62bce8a has it too.
 - **It showed** so: A bridge with 15 unpinned reports was resolved. Another, 5 km off, then grew from 3 reporters to 103, and was shown with 118.
 - **Cause:** Each count matched a report among the events of the ruling's time, but by their entries of today. An older event that had gained weight, ground or a name won it. A closed event that grew closed its neighbour's reports likewise.
 - **Fix:** A closing keeps the entries of its event and of the 16 nearest live ones, and the IDs of 16 faded ones (`catalog.Surroundings`). A report from before it is matched among those too. Only what has changed since goes down the links.
-- **The fix caused two bugs,** which the model tester `breaker14` found. Kept names were not read anew under new words, nor learnt from the ruling's own epoch, so a pin overruled a name and reports crossed the closing either way.
+- **The fix caused two bugs,** which a model tester of the fixes found. Kept names were not read anew under new words, nor learnt from the ruling's own epoch, so a pin overruled a name and reports crossed the closing either way.
   Now new words drop the surroundings, and a pin there overrules no name. And the trail was matched without regard to closings, so a split was announced in every epoch. Taking every report to be from before the closing moved that loop to events that had returned, as the same tester found.
   Now the report's epoch decides. In the ruling's own epoch, or with `--window all`, it is taken to be later and keeps every event that it was announced for, so at worst one split is announced for reports that stay closed.
 - **Tests:** `rulings.TestClosedReportsCountForNoNeighbourThatGrows`, `TestANewNameMovesNoReportAcrossAClosing`, `TestClosedReportsThatANeighbourWouldTakeAreNotAnnouncedAsMoved`, `TestASplitOfAnEventThatHasReturnedIsAnnouncedOnce`, `catalog.TestAClosingGoesByItsSurroundingsAsTheyWere`.

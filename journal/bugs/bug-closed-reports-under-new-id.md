@@ -1,6 +1,6 @@
 # Closed reports counted again under a new ID
 
-**Found by.** The model tester `ranking`.
+**Found by.** A model tester of the rankings.
 
 **How it showed.** A bridge and the road beside it were closed as one. Eight more reports of the road founded an event with 38 reporters.
 

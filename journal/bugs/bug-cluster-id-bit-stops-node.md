@@ -1,6 +1,6 @@
 # One flipped bit in `cluster-id` kept a node down
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** The cloudlet exited at each start, and advised moving its folder away.
 

@@ -1,6 +1,6 @@
 # Commands went by a hub that lagged
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: Without a leader, `crest backup` asked only the first hub. `crest token revoke` revoked an earlier token of the name. `crest enrol` took a
   restored hub's older budget.
 - **Cause:** Each read one ledger without asking how far it had come.

@@ -1,6 +1,6 @@
 # "45, Norte" and "45, Sur" were one house
 
-- **Found by** the model tester `rulings2`.
+- **Found by** a model tester of the rulings.
 - **It showed** so: Reports from "Calle Hidalgo 45, Norte" and "Calle Hidalgo 45, Sur" made one event.
 - **Cause:** `readSide` stopped at a comma.
 - **Fix:** It takes a Spanish direction that stands alone after one.

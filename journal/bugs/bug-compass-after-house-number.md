@@ -1,6 +1,6 @@
 # Two houses had one address
 
-**Found by.** The model tester `connectors`.
+**Found by.** A model tester of the connectors.
 
 **How it showed.** "Av. Juárez 120 Oriente" and "120 Poniente" were one event and one call. So were "120 LA-23" and "980 LA-23".
 

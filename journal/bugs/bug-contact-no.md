@@ -1,6 +1,6 @@
 # A contact of "no" reversed a plea in the feeds
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** "Mi papá no respira" became "Mi papá [contact] respira". A part of a contact was also shown as a call's place.
 

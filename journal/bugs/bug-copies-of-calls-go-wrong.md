@@ -1,6 +1,6 @@
 # A copy of the calls that followed `since` went wrong, without a 410
 
-**Found by.** A model tester, with the scripts of `readers` below.
+**Found by.** A model tester, with the scripts below.
 
 | Script | How it showed | Cause |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A copy took a hidden photo's place
 
-- **Found by** the model tester `calls`.
+- **Found by** a model tester of the calls.
 - **It showed** so: After a merge brought a smaller copy into the event.
 - **Cause:** Only fetching compared looks.
 - **Fix:** Choosing what to show does too.

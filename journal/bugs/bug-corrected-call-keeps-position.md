@@ -1,6 +1,6 @@
 # A call that was corrected to an address kept the position that its sender took back
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** A call with a wrong landmark, "Here" or mistyped degrees was corrected to a street address. The row showed the address at the old
 position.

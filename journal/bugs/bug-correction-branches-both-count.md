@@ -1,6 +1,6 @@
 # A withdrawal by the original's id missed its newest correction
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** B corrects A. A window later C corrects B, and D withdraws A. C still counts.
 

@@ -1,6 +1,6 @@
 # A withdrawal by seq took nothing back after a merge
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Three of six reports without ids were withdrawn, and all six counted after the merge.
 

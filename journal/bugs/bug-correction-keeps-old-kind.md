@@ -1,6 +1,6 @@
 # A corrected report still set its event's kind
 
-- **Found by** the model tester `ranking`.
+- **Found by** a model tester of the rankings.
 - **It showed** so: A fire that was corrected to a gas leak stayed "Fire".
 - **Cause:** Corrected reports were evidence like any other.
 - **Fix:** A whole sample leaves them out. In a thin one they may show where an event is, but set no kind.

@@ -1,6 +1,6 @@
 # An earlier reporter's correction reopened a resolved event
 
-**Found by.** The model tester `history`.
+**Found by.** A model tester of clients' records.
 
 **How it showed.** One of ten corrected their report after the ruling, and the event was back.
 

@@ -1,6 +1,6 @@
 # A cloudlet that lost its gazetteer was counted without it
 
-**Found by.** The model tester `operator`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** After a new disk, one fire was two events until the gazetteer had crossed the link again.
 

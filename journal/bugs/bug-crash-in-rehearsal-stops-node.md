@@ -7,4 +7,4 @@
 - **Rejected: the rehearsal records itself.** 2a105fa then overwrites that record once, just before it writes its own.
 - **Test:** the last three rows of `stage.TestWhichProgramANodeRuns`.
 - **Cost:** From 2a105fa, a release that cannot open the folder fails on trial, and not in the rehearsal. The node goes back as before.
-- **No way back after a conversion (K27).** On trial a node confirms reports and decisions in the new format. Going back to a copy of the old folder would lose them, so the node tries the release again.
+- **No way back after a conversion.** On trial a node confirms reports and decisions in the new format. Going back to a copy of the old folder would lose them, so the node tries the release again.

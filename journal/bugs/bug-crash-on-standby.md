@@ -1,6 +1,6 @@
 # A crash or a restart on the standby silenced the links again
 
-**Found by.** The model tester `operator`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** A lone hub that had lost its witness was killed once more within the epoch. The next call took 83 s.
 

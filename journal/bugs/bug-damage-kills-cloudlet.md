@@ -1,6 +1,6 @@
 # Damage used up the memory, hung the cloudlet, or panicked it
 
-**Found by.** The model tester `store`. The last two were admitted limits.
+**Found by.** A model tester of the store. The last two were admitted limits.
 
 **How it showed.** A bit in a page's count of overflow pages killed each start. With both roots lost, reports hung. A lost cache of votes was a panic.
 

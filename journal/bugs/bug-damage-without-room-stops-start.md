@@ -1,6 +1,6 @@
 # One flipped bit stopped the start on a half-full disk
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** With a bit flipped in an old page and no room for a second `reports.db`, the cloudlet exited at each start.
 

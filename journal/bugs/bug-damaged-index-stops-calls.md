@@ -1,6 +1,6 @@
 # A damaged index stopped all new calls, and a full disk panicked the hub
 
-- **Found by** the model testers `calls` and `hubs`.
+- **Found by** model testers of the calls and the hubs.
 - **It showed** so: After one flipped bit no call arrived, and status said ok.
 - **Cause:** A reader that met damage only deleted the folder, and the hub ended only at the next entry, which could not come. Pebble's `Fatalf` panicked.
 - **Fix:** Whoever meets damage has `Follow` derive the index again, while readers get 503 and `partial`. `Fatalf` ends the store's health, and the hub exits with the cause.

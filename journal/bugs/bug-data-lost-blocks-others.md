@@ -1,6 +1,6 @@
 # Held-up reports never counted while another cloudlet was `data-lost`
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** After 77 epochs, 20 reports from a long cut were in no ranking. With the emptied cloudlet switched off, they counted after 31.
 

@@ -1,6 +1,6 @@
 # "Please let us out" marked a call all clear
 
-- **Found by** the model tester `breaker13`, on the mended rule for [all-clears](bug-like-news-ends-vote.md). Half of it was older.
+- **Found by** a model tester of the fixes, on the mended rule for [all-clears](bug-like-news-ends-vote.md). Half of it was older.
 - **It showed** so: "dig us out" and "someone cut us out" marked a trapped caller's row. So did "we lifted him up onto the bed" a patient's, "ya se reporto" a missing son's,
   and "we are good to go" and "we dont need anything else".
   "Please put it out", "take us to high ground" and "I am at work now" ended a fire or a flood.

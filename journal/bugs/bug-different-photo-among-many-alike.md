@@ -1,6 +1,6 @@
 # An event showed three look-alikes and missed the photo that differs
 
-- **Found by** a model helper, on restoring a test that had been loosened.
+- **Found by** a model, on restoring a test that had been loosened.
 - **Showed as:** of 60 cloudlets with near copies of one photo, one also had another. It was never fetched.
 - **Cause:** the hub settled for look-alikes after 12 previews or 2 s, for speed.
 - **Fix:** it settles only once it has seen every listed photo that it can reach. After three look-alikes it tries up to 64 at once.

@@ -1,6 +1,6 @@
 # A hotline's message passed for the caller's if its direction had other words
 
-**Found by.** The model tester `clients12`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** Rows with "Outgoing call" or "outbound-auto-reply" under "Direction", or "Sent" under "SMS Type", were saved, and marked trapped callers all clear.
 

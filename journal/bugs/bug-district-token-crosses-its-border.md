@@ -1,6 +1,6 @@
 # A district's token read and changed another district's things, and lost its own
 
-**Found by.** A model tester, with the scripts of `readers` below.
+**Found by.** A model tester, with the scripts below.
 
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

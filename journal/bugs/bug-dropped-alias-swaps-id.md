@@ -1,6 +1,6 @@
 # An alias that came and went left an ID with the other event
 
-- **Found by** the model tester `grouping6`. 62bce8a has it too.
+- **Found by** a model tester of the grouping. 62bce8a has it too.
 - **It showed** so: Two fires without pins were joined by a gazetteer's alias, under the lighter one's ID. When the alias was dropped, that ID stayed with the heavier fire. The merge and the split were announced.
 - **Cause:** Under the alias the same reports matched both events, so their shares did not say which was the heavier. In the split, the larger part kept the ID, whichever event it had been.
   The part that was not listed also kept the listed place's position.

@@ -1,6 +1,6 @@
 # An accepted loss hid a later, smaller one
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** After a loss of 5 was accepted, 3 held reports were lost with a new disk, and the ranking was complete.
 

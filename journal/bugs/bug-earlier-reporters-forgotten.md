@@ -1,6 +1,6 @@
 # People whose closed reports age out in an outage count as new
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Ten people reported an event, and it was resolved four epochs later while their cloudlet was paused for two. The same ten brought
 it back. So did the same devices at the next cloudlet.

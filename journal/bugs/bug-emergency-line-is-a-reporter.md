@@ -1,6 +1,6 @@
 # Every call that an emergency line passed on had one reporter
 
-**Found by.** A lead from the model tester `clients12`.
+**Found by.** A lead from a model tester of the clients.
 
 **How it showed.** Rows with 911 as their phone shared one vote, and one household's all-clear could end another's trouble.
 

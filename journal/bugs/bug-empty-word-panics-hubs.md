@@ -1,6 +1,6 @@
 # One report panicked every leading hub
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** "Worst flooding since ʼ05" stopped each hub that led, again at every start.
 

@@ -1,6 +1,6 @@
 # A new key cut a cloudlet off from its mirror
 
-- **Found by** the model testers `core` and `operator`.
+- **Found by** model testers of the core and the operator's tools.
 - **It showed** so: `crest enrol --replace` wrote a file without the mirror, or one that the mirror refused, and said nothing.
 - **Cause:** The mirror pins the cloudlet's key, and only the cluster's folder knows of mirrors.
 - **Fix:** With the folder, the command names the mirror's new file. With only the old file, it refuses. With neither, it refuses if the hubs know of a mirror: a cloudlet's hello says so, and its mark keeps that.

@@ -10,6 +10,6 @@
 
 **Test.** That test, unchanged in seed, load and limits, and `TestNorDoLongFades`, which is the worst seed.
 
-**Cost.** A cloudlet that dies in a recount while links fade holds the ranking longer: up to 8.4 s in the simulator, as the model tester `checker11` saw. That is past the torture's 5 s. The hub cannot tell a cut from a fade until the fade ends, and the chain was worse, so this stayed open until a recount began to [keep its teachers](../teachers.md). At first any late answer since the epoch's end counted, so four brief pauses and one cut took 6.65 s on healthy links (`TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds`).
+**Cost.** A cloudlet that dies in a recount while links fade holds the ranking longer: up to 8.4 s in the simulator, as a model tester of clients' records saw. That is past the torture's 5 s. The hub cannot tell a cut from a fade until the fade ends, and the chain was worse, so this stayed open until a recount began to [keep its teachers](../teachers.md). At first any late answer since the epoch's end counted, so four brief pauses and one cut took 6.65 s on healthy links (`TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds`).
 
 **Tried and failed.** Only not hurrying. That passed the test's seed, but left 7 of the 20 over the limit, since most laggards were dropped as overdue. Ending the wait 3.2 s after the epoch's end spared the death, but put 4 of 12 seeds over the limit again, at up to 12.7 s.

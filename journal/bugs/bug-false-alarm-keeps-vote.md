@@ -1,6 +1,6 @@
 # "False alarm" did not end its sender's vote
 
-- **Found by** the model tester `events2`.
+- **Found by** a model tester of the events.
 - **It showed** so: Three of five reporters sent "false alarm" with no pin, and the row kept all five.
 - **Cause:** The words were also read as a place's name, so the message did not follow its sender's last report.
 - **Fix:** In a dispute, a run that has only the words of an all-clear is no name.

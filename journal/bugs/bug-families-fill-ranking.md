@@ -1,6 +1,6 @@
 # One bridge filled the ranking when families told of it from home
 
-- **Found by** the model tester `wave3`.
+- **Found by** a model tester.
 - **It showed** so: Thirty homes of three senders gave 25 rows of one bridge, and none for a fire. A market, an address, a street, a refinery and a town's explosion did the same.
 - **Cause:** Senders who stand together were taken for the witnesses of a scene, however many such scenes one name then had. An event that had lost its place also
   kept its name marked as recurring, so that no pinned report matched it.

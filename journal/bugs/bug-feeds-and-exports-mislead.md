@@ -1,6 +1,6 @@
 # Feeds, exports and event pages left things out, or showed too much
 
-**Found by.** Model testers, with the scripts of `readers` below. Only the names of `maps_hide_withdrawal` and `event_page_drops_long_reports` survive, so their causes come from reading the code.
+**Found by.** Model testers, with the scripts below. Only the names of `maps_hide_withdrawal` and `event_page_drops_long_reports` survive, so their causes come from reading the code.
 
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

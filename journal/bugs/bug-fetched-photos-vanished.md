@@ -1,6 +1,6 @@
 # Photos that the hub held vanished from complete rankings
 
-- **Found by** the model tester `calls2`. The fix of withdrawn photos had caused it.
+- **Found by** a model tester of the calls. The fix of withdrawn photos had caused it.
 - **It showed** so: After any new report at a cloudlet, its photos and texts were gone for a round trip, and for as long as its link was cut or past half its daily cap.
 - **Cause:** Each item needed a word on the photo stream at every cut. The ranking's own round said nothing of withdrawals.
 - **Fix:** An answer at the cut carries `ranking.Doubts`, which the step records: the last eight reports that their senders' later ones may have ended, and a seq that covers all others. Only those items wait.

@@ -1,6 +1,6 @@
 # After Finish, the next person was the same sender
 
-**Found by.** the model tester `calls2`
+**Found by.** A model tester of the calls
 
 **How it showed.** The next person's address and phone went on the last one's call.
 

@@ -1,6 +1,6 @@
 # Two flats of one house shared a call's row
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** One phone called for flats 3B and 7A. They had one row, and the rescue of one cleared both. Two strangers at a tablet who each gave
 "no phone" as their contact shared a row too.

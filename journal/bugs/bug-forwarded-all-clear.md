@@ -1,6 +1,6 @@
 # A forward undid what others had said
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A forwarded all-clear gave earlier forwarders their votes back. One stranger's retraction removed all of theirs.
 

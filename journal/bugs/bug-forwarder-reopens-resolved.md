@@ -1,6 +1,6 @@
 # A forwarder counted as new, and lifted a `resolve`
 
-**Found by.** The model tester `core10`. It is what the fix of bug-earlier-reporters-forgotten.md left.
+**Found by.** A model tester of the core. It is what the fix of bug-earlier-reporters-forgotten.md left.
 
 **How it showed.** Four people reported a fire, one by a forward. It was resolved while their cloudlet was cut off. When they repeated themselves, it came back as reported by new people.
 

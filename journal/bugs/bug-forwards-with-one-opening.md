@@ -1,6 +1,6 @@
 # Different forwards counted as one
 
-**Found by.** The model testers `connectors`, `ranking` and `store`.
+**Found by.** Model testers of the connectors, the rankings and the store.
 
 **How it showed.** Five pleas behind one opening line made one event.
 

@@ -1,6 +1,6 @@
 # A fourth leader in one epoch can exceed a budget
 
-- **Found by** a model's reading of [the fix for stand-ins](bug-stand-in-overspends-after-cut.md) (K44).
+- **Found by** a model's reading of [the fix for stand-ins](bug-stand-in-overspends-after-cut.md).
 - **It shows** so: Four leaders in turn send all that they may into a cut, and a stand-in then sends its part. That is 1,016,250 bytes on a budget of 1,000,000.
 - **Cause:** The budget allows for the grace of three leaders, and the shared record does not count graces.
 - **Test:** `budget.TestAFourthLeaderInOneEpochKeepsToTheBudget`, marked as open. Its control has three leaders. It counts what the accounts allow, and sends no packets.

@@ -1,6 +1,6 @@
 # A cloudlet forgot its gazetteer in an upgrade or with a new disk
 
-**Found by.** The model tester `operator`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** Calls at listed places had no position, and one fire was two events, until the gazetteer had crossed the link again.
 

@@ -1,6 +1,6 @@
 # Large transfers between hubs held rankings, or never ended
 
-- **Found by** the model testers `hubs`, `core` and `operator`.
+- **Found by** model testers of the hubs, the core and the operator's tools.
 - **It showed** so: At 1 Mbit/s a gazetteer held a ranking for 24 s, one sent to a follower never loaded, and a returning hub never got its photos.
 - **Cause:** Each was one message, and a call ends after 5 s.
 - **Fix:** A command of over 32 KB is committed in pieces, one at a time. A reply with photos holds 48 KB. The hubs' polls leave out the witness's lists.

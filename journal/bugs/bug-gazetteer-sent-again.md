@@ -1,6 +1,6 @@
 # A gazetteer was sent again to a cloudlet that held it
 
-- **Found by** the model tester `operator`, twice.
+- **Found by** a model tester of the operator's tools, twice.
 - **It showed** so: A cloudlet that missed one `add-place` was sent 296 KB. After a restore that lost two, no cloudlet was counted until the whole file had crossed its link.
 - **Cause:** An update started only from a vocabulary that the hub had indexed, and from nothing if the hub knew neither of the cloudlet's.
 - **Fix:** It starts from the one that was last in force, indexed or not. A Hello also gives the digest of each vocabulary without its rulings, and an update can start from that.

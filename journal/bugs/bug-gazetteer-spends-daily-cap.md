@@ -1,6 +1,6 @@
 # A gazetteer spent a link's daily cap
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: After one `rule load`, calls stopped and the cloudlet was missing for a day.
 - **Cause:** Parcels travel as ranking messages, and were paced only by the epoch's budget.
 - **Fix:** An update of more than one parcel stops at half of the cap, as photos do.

@@ -1,6 +1,6 @@
 # A plea and its address were in different rows
 
-- **Found by** the torture (K9), and model testers with `sms_second_plea_loses_address`, `sms_address_places_neither_plea` and `late_text_moves_decision`.
+- **Found by** the torture, and model testers with `sms_second_plea_loses_address`, `sms_address_places_neither_plea` and `late_text_moves_decision`.
 - **It showed** so: After "We are trapped at 12 Elm Street", "My father is not breathing" had a row with no address, and the first row stayed closed. Two pleas and then an address made three rows, and the one with the address had no urgency.
 - **Cause:** A second plea heads its own row, since it may be about a house across town. Two special cases each copied one sort of message between such rows, one way, and numbered their roles by the order of the rows.
 - **Fix:** One rule, in `scene/kin.go`. Rows of one device that nothing sets apart are kin. After all messages are filed, each row shows its kin's later words, the pleas that only it may lead to, and the place that it lacks. A bare place fills the newest of them. A role depends on the row, so a late call moves no decision. Entries before format 7 keep their old rule.

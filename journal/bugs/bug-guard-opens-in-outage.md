@@ -1,6 +1,6 @@
 # The uplink's strangers could report during an outage
 
-- **Found by** the model testers `clients` and `core`.
+- **Found by** model testers of the clients and the core.
 - **It showed** so: With no route to the hubs, or the Wi-Fi down, a neighbour on the uplink got 201.
 - **Cause:** The uplink was found anew from the present routes, and none meant that all were local.
 - **Fix:** The last uplink is kept on disk, and the phones' ports in memory. The default route stands in for an unknown one, and under a tunnel.

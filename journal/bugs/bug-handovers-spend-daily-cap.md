@@ -1,6 +1,6 @@
 # Each handover cost 1% of every daily cap
 
-**Found by.** the model tester `hubs2`
+**Found by.** A model tester of the hubs
 
 **How it showed.** After 31 handovers, cloudlets were missing for `budget` with most of their cap unspent.
 

@@ -1,6 +1,6 @@
 # A harm before a slash made no call
 
-**Found by.** The model tester `clients10`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** A yes under "Life in danger/needs boat", or a count under "Injuries/Deaths", made no call. The column was named as ignored.
 

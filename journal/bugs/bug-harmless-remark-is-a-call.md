@@ -1,6 +1,6 @@
 # Harmless remarks open calls
 
-**Found by.** The model tester `blind12`.
+**Found by.** A model tester.
 
 **How it showed.** "A trickle came out, brown", after a report of no water, opened a life-safety call. It gave three more examples from about 300 follow-ups.
 

@@ -1,6 +1,6 @@
 # A house fire that many reported was dropped as hearsay
 
-- **Found by** the model tester `ranking`.
+- **Found by** a model tester of the rankings.
 - **It showed** so: Twenty reports of "Fire at 12 Elm Street" from across town gave no row, and nothing `unresolved`.
 - **Cause:** Learning declined far-flung pins with one address or street, and made nothing of them.
 - **Fix:** As for [a bridge told of from home](bug-told-from-home.md), for addresses and streets too.

@@ -1,6 +1,6 @@
 # One malformed HEIC blocked all reports with photos
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** After a file of 1.3 million boxes and as many references, later reports with a photo got no answer for hours.
 

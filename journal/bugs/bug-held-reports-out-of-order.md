@@ -1,6 +1,6 @@
 # Held reports lost their order
 
-**Found by.** The model testers `store` and `form`.
+**Found by.** Model testers of the store and the form.
 
 **How it showed.** Of 100 all-clears, half were lost. Withdrawals past 2,048 held reports took nothing back. The form's corrections lost their photos.
 

@@ -1,6 +1,6 @@
 # Reports that were held before a `resolve` brought the event back
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Eight reports got a 202, the event was resolved, and the mirror returned. They then counted as new people's.
 

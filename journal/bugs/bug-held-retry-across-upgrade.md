@@ -1,6 +1,6 @@
 # A retry of a report that the first release held got 409
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A report with a `contact` was held, the cloudlet was upgraded, and the same bytes got 409.
 

@@ -1,6 +1,6 @@
 # Held-up reports never counted while another cloudlet was dead
 
-**Found by.** the model tester `hubs2`
+**Found by.** A model tester of the hubs
 
 **How it showed.** After a change of leader, a returning cloudlet's event was in no ranking.
 

@@ -1,6 +1,6 @@
 # "There is no fire truck" put the fire out
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** So did "The ambulance turned back" cure a patient, and "The road is clear" free a man under a tree.
 

@@ -1,6 +1,6 @@
 # A hoax that was marked false hid other trouble at its place
 
-**Found by.** The model tester `operator`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** After `mark-false` of an explosion, twelve reports of trapped people there were in no ranking for a window.
 

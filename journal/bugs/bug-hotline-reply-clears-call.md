@@ -1,6 +1,6 @@
 # A hotline's reply marked its caller all clear
 
-**Found by.** The model tester `clients10`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** Rows that were "Outbound" under "Call Direction", or "Sent" under "Sent/Received", were saved as the caller's words. So was a row with a place, although `--incoming` gave another code.
 

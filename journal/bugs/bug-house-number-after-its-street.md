@@ -1,6 +1,6 @@
 # A viewer read a house number that followed its street, or was spelled out
 
-**Found by.** The model tester `clients5`, and others before.
+**Found by.** A model tester of the clients, and others before.
 
 **How it showed.** "Calle Sol 45 atrapados", "no. 45 personas", "apt E-14" and "calle Sol número doce" passed.
 

@@ -17,4 +17,4 @@ A least gain was not tried, since among enough households some chance cluster pa
 **Cost.** A thin outage whose few reports name no place waits until it is found as an area. The night's figures were not measured again.
 
 **Its sibling.** The same mechanism fused small events that name different buildings: 12 rows among 560 made-up troubles, against 4 at 068a042.
-Two pieces that each name a building, and share no name, now stay apart. The tester's script then gave 4.
+Two pieces that each name a building, and share no name, now stay apart. A model tester's script then gave 4.

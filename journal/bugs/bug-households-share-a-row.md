@@ -1,6 +1,6 @@
 # Households shared a row, and were closed together
 
-- **Found by** the model testers `calls`, `shift`, `form` and `clients`.
+- **Found by** model testers of the calls, a commander's shift, the form and the clients.
 - **It showed** so: A landmark, a default pin, 25 m, "Apartment building", or one address in two towns gave one row, with one household's text and another's phone.
 - **Cause:** The hub joined strangers by name, pin and address.
 - **Fix:** Strangers share a row only as a crowd: on one building, with nothing of their own. A known default pin counts as none. Entries of format 4 are still sorted by its rules, in `format4.go`, since their decisions name its rows and versions.

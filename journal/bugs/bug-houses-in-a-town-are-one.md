@@ -1,6 +1,6 @@
 # Households written "address, town" were one event
 
-- **Found by** the model tester `shift` and the model tester `clients`.
+- **Found by** a model tester of a commander's shift and a model tester of the clients.
 - **It showed** so: Three trapped households in one town were one row. So was 100 Main St in two towns.
 - **Cause:** The town was their commonest name, so it led the group, and took other houses' reports by matching. One address was grouped without regard to its town.
 - **Fix:** A name that follows a house or a building is its setting (`learn/settings.go`). It leads no group, brings no other place's report to an event, and parts one address in two towns.

@@ -1,6 +1,6 @@
 # Houses near one landmark were one row, or none
 
-- **Found by** the model tester `clients4`.
+- **Found by** a model tester of the clients.
 - **It showed** so: Six households wrote "We are trapped at <address>, near Ibis Church" without pins, and none had a row. Up to four were one event. 62bce8a ranked them as one.
 - **Cause:** They were grouped by the church. Matching then refused each the event, as another house's.
 - **Fix:** A building that follows the addresses of different houses is their setting, as a town is. Far-flung pins with different addresses are parted too.

@@ -1,6 +1,6 @@
 # A hub from an image of its disk's blocks voted, and nobody noticed what was lost
 
-- **Found by** the model tester `hubs`.
+- **Found by** a model tester of the hubs.
 - **It showed** so: Such a hub helped elect one that lacked a confirmed decision, even while the hub that had it was up. That one then kept a ledger unlike the others', since it skips the entries that it has applied, and Raft takes two entries with one term and index for the same.
 - **Cause:** The image brings back the witness as the very file that it was. Nothing compared running ledgers.
 - **Fix:** Until a hub has been level with a leader, it asks every other hub, and supports no candidate whose log is shorter than one that could stand. Each replicated command has a nonce, and hubs compare a digest of those five times a second. One that differs from the leader, or from a majority that agree, hands them its witness's reach, sets its folder aside and catches up. A new incarnation then announces the loss, and brings back revocations, enrolments and hidings.

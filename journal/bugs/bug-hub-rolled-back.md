@@ -1,6 +1,6 @@
 # A hub from before a restore, or from an image, took part
 
-- **Found by** the model tester `hubs`.
+- **Found by** a model tester of the hubs.
 - **It showed** so: An old folder won the election and stopped the cluster. A hub from an image voted, and a confirmed ruling was lost; a lone one gave a
   revision's number twice.
 - **Cause:** A restore began the terms again. A witness that was copied with its folder vouched for it.

@@ -1,6 +1,6 @@
 # A cloudlet whose disk hung stayed ready
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Reports got no answer, and the status blamed the link.
 

@@ -1,6 +1,6 @@
 # Reports changed ID unannounced, and faded events lost theirs
 
-- **Found by** the model tester `ranking`.
+- **Found by** a model tester of the rankings.
 - **It showed** so: A new event took 13 of another's 113 reports in silence. A faded event had a `Q-` ID on demand, and only 512 were remembered.
 - **Cause:** Only a move of a quarter was announced. A ranking's snapshot left faded events out.
 - **Fix:** A new event that may be ranked and takes a tenth of another's shown reports is announced as a split. Snapshots keep ranked events that have faded while they still have reports. Ranked events are remembered, in outline, up to 2,048.

@@ -1,6 +1,6 @@
 # An enrolment doubled the rows of a second import
 
-- **Found by** the model tester `import2`.
+- **Found by** a model tester of imports.
 - **It showed** so: 40 rows, one enrolment and the same file again gave 68 reporters.
 - **Cause:** A sender's cloudlet was a hash modulo the size of the fleet.
 - **Fix:** The hash is over the cloudlets that the cluster began with, which the hubs' settings list. A retired one's rows go by rendezvous hashing, so a second retirement moves no others. Earlier releases' rows are looked for at each size that the fleet has had.

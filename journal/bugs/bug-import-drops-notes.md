@@ -1,6 +1,6 @@
 # A Comments column and phones with a remark were dropped
 
-- **Found by** the model tester `connectors`.
+- **Found by** a model tester of the connectors.
 - **It showed** so: Comments was listed as used, and "two children are trapped" was saved nowhere. Neither was "504-555-0102, ask for Joe".
 - **Cause:** Each field took its best column, and nothing accounted for the others.
 - **Fix:** A cell carries its rivals. `reportfile.choose` joins texts, notes, phones and contacts, and lists each filled cell that it did not take.

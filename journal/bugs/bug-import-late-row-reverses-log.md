@@ -1,6 +1,6 @@
 # One late row reversed a log
 
-- **Found by** the model tester `import2`.
+- **Found by** a model tester of imports.
 - **It showed** so: Three trapped callers were marked all clear, since the last row bore yesterday's date. A plea with an empty clock did the same.
 - **Cause:** One fall and no rise made the file "newest first". A date without a clock sorted as midnight.
 - **Fix:** A file with rows of one time is reversed only on a lead of three falls, or if its ids fall too. Without such a lead either way, an all-clear precedes the rows that may have its time. A row without a clock stays behind that day's rows above it.

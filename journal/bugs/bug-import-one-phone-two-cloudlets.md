@@ -1,6 +1,6 @@
 # One phone's rows went to two cloudlets
 
-- **Found by** the model tester `connectors`.
+- **Found by** a model tester of the connectors.
 - **It showed** so: Twelve phones were 20 reporters, and an address missed its call.
 - **Cause:** Rows with a position went to the nearest cloudlet, and others by a hash.
 - **Fix:** A row with a reporter goes by the reporter's hash alone.

@@ -1,6 +1,6 @@
 # An old all-clear was sent after a newer plea
 
-- **Found by** the model testers `connectors` and `clients`.
+- **Found by** model testers of the connectors and the clients.
 - **It showed** so: In a log sorted newest first, and in one that repeated a ticket's number, trapped callers were marked all clear.
 - **Cause:** Rows went in the file's order, and those with a taken id after all others.
 - **Fix:** Rows are sorted by time. Ids are settled by asking before a round is sent.

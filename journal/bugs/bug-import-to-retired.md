@@ -1,6 +1,6 @@
 # Rows were imported to a retired cloudlet
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: 21 rows were "saved", and were never ranked; the call among them never arrived.
 - **Cause:** The importer took the cloudlets from cluster.json, which knows nothing of retirement.
 - **Fix:** `--dir` asks a hub for the fleet, and routes around retired and revoked cloudlets. Rows of the others keep their cloudlets.

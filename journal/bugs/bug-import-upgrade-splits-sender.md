@@ -1,6 +1,6 @@
 # After an upgrade, a sender's next rows went to another cloudlet
 
-- **Found by** the model tester `import2`.
+- **Found by** a model tester of imports.
 - **It showed** so: 20 phones in a growing log were 33 reporters.
 - **Cause:** New rows went by the hash, although the sender's earlier rows had just been found at the nearest cloudlet.
 - **Fix:** A new row follows the last row of its sender's in the file that is found, and is looked for there and at its former cloudlet.

@@ -1,6 +1,6 @@
 # The form's landmark was dropped
 
-**Found by.** The model tester `form`. Another found that "Attic" got a green receipt.
+**Found by.** A model tester of the form. Another found that "Attic" got a green receipt.
 
 **How it showed.** With "Room 204" or "Oak Street" in the place box, a call had no position.
 

@@ -1,6 +1,6 @@
 # Later words were dropped
 
-- **Found by** the model testers `calls` and `shift`.
+- **Found by** model testers of the calls and a commander's shift.
 - **It showed** so: From a folded caller, with a remark that read as a denial, after 8,192 other callers, or at another cloudlet.
 - **Cause:** The cloudlet filtered later words, kept its callers in an LRU, left out folded ones, and knew only its own.
 - **Fix:** It keeps every caller for three hours, and filters nothing. The hub tells each cloudlet of the callers at its eight nearest, as 48-bit hashes, and the cloudlet looks back for what they have written.

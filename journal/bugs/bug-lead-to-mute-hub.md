@@ -1,6 +1,6 @@
 # The lead went again and again to a hub that could not answer
 
-**Found by.** the model tester `hubs2`
+**Found by.** A model tester of the hubs
 
 **How it showed.** Most rankings were empty while a follower's replies to cloudlets were dropped.
 

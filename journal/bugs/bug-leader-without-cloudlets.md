@@ -1,6 +1,6 @@
 # A leader that had lost the cloudlets kept the lead
 
-- **Found by** the model tester `hubs`.
+- **Found by** a model tester of the hubs.
 - **It showed** so: Every ranking was empty and no call arrived, while the cloudlets reached both followers.
 - **Cause:** Raft knows only of the links between hubs.
 - **Fix:** Every hub's port notes whom it hears. The leader hands over to a follower that hears more cloudlets, once it has heard one send eight hellos

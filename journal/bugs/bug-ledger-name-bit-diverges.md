@@ -1,6 +1,6 @@
 # One flipped bit in a name split the hubs' history
 
-- **Found by** the model tester `core`.
+- **Found by** a model tester of the core.
 - **It showed** so: A follower applied the log twice, and went on as fresh with other rulings.
 - **Cause:** An absent value was taken for one that had yet to be written.
 - **Fix:** A ledger with an unknown bucket, or without the one value of a bucket, is damaged, and the hub exits with the remedy.

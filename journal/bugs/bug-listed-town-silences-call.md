@@ -1,6 +1,6 @@
 # Listing a town silenced a call
 
-**Found by.** The model tester `shift`.
+**Found by.** A model tester of a commander's shift.
 
 **How it showed.** "Trapped at 12 Elm St, Belle Rive, please help" was no call once the town was in the gazetteer.
 

@@ -1,6 +1,6 @@
 # Damage to the free list under a running cloudlet used up its memory
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A high bit flipped in the list's header. The next commit never ended, and passed 1.2 GB.
 

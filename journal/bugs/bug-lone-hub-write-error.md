@@ -1,6 +1,6 @@
 # After one failed write a lone hub took no calls until its next ranking
 
-- **Found by** the model tester `clients`.
+- **Found by** a model tester of the clients.
 - **It showed** so: Calls waited for up to an epoch.
 - **Cause:** The ledger takes no command until it is opened again, and only a failed ranking ended the hub.
 - **Fix:** The hub exits as soon as its disks take writes again.

@@ -1,6 +1,6 @@
 # A long cut split a flood
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** The cloudlet that heard the middle of a flood was cut off for over two windows. The flood was split, and merged again under the new
 ID.

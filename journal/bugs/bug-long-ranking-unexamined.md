@@ -1,6 +1,6 @@
 # A long ranking on demand dropped its proof
 
-- **Found by** the model tester `ranking`.
+- **Found by** a model tester of the rankings.
 - **It showed** so: Past about the top 90 of the daily case, an answer gave the regular ranking's last score as `unexamined`, and lighter events could be missing.
 - **Cause:** To save a third of the time, no guards were weighed once the threshold was under a 500th of the unmatched weight.
 - **Fix:** They are always weighed. If they cannot reach the threshold, the hub fetches every unmatched report, founds the events among them and counts again.

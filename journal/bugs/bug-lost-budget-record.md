@@ -1,6 +1,6 @@
 # A link exceeded its budget when the record of it was lost
 
-**Found by.** Admitted in the documents, and shown by the model tester `hubs`.
+**Found by.** Admitted in the documents, and shown by a model tester of the hubs.
 
 **How it showed.** Three restarts without the budget's file sent three budgets in one epoch. Damage refilled the daily cap, and so did a restore of
 several hubs.

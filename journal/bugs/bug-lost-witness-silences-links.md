@@ -12,7 +12,7 @@ On real processes, with 64 kbps links and epochs of five minutes, a lone hub sho
 **Test.** `link.TestHubsThatHaveLostEveryRecordOfTheBudgetsSpeakWithinSeconds`, `budget.TestNoWindowExceedsTheLimitThroughLossesOfEveryRecord`.
 
 **Cost.** Hubs send at most seven eighths of a budget of 64,000 or more. For one window after a loss they send an eighth, so a large catalog or new rules come late, and photos wait.
-The alert on a spent budget, and `crest status`, wanted 95% and 90% of the whole, which a hub then never sent; the model tester `operator` saw that, and both now allow for the standby.
+The alert on a spent budget, and `crest status`, wanted 95% and 90% of the whole, which a hub then never sent; a model tester of the operator's tools saw that, and both now allow for the standby.
 62bce8a kept no standby, so the bound holds from one window after an upgrade.
 
 **Budgets under 64,000** have no standby, since an eighth would be earned too late to help. This entry once said that no fix could help them: the hub may have sent a whole budget, and the link dropped it all.

@@ -1,6 +1,6 @@
 # A cut or a lull undid a split for good
 
-**Found by.** The model tester `history`.
+**Found by.** A model tester of clients' records.
 
 **How it showed.** Two fires at the ends of one market were split by position. One had no reports for a window. The other learnt their shared name,
 and took all its reports from then on.

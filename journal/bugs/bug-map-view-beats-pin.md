@@ -1,6 +1,6 @@
 # The middle of a map beat a good pin
 
-**Found by.** The model tester `connectors`.
+**Found by.** A model tester of the connectors.
 
 **How it showed.** Calls with links to routes lay 20 km off, with a precision of 100 m.
 

@@ -1,6 +1,6 @@
 # A panic in matching would end a cloudlet
 
-**Found by.** a model, reading the code after the hub's panics were contained
+**Found by.** A model, reading the code after the hub's panics were contained
 
 **How it showed.** Only with a planted panic. No real report is known to cause one.
 

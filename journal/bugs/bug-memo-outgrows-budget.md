@@ -1,6 +1,6 @@
 # Past about ninety revocations, small links got no memo
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** With every budget at 12,000 bytes and 96 revoked tokens, a restore without the witness let the last one in again.
 

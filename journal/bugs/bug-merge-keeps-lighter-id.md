@@ -1,6 +1,6 @@
 # A merge kept the lighter ID or title, and search missed old names
 
-**Found by.** The model tester `ranking`. A second model tester found the title.
+**Found by.** A model tester of the rankings. A second model tester found the title.
 
 **How it showed.** Of two unranked events the older survived. The survivor took the title of a small part. A renamed event was not found by its name,
 nor a merged ID at all.

@@ -1,6 +1,6 @@
 # A merge still renumbers reports, and counts them from then
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Reports that had faded came back as new when the mirror returned after a rollback.
 

@@ -1,6 +1,6 @@
 # Merging closed events brought their reports back
 
-**Found by.** The model testers `ranking` and `history`.
+**Found by.** Model testers of the rankings and clients' records.
 
 **How it showed.** Two resolved events were merged, and the later one's closed reports were ranked.
 

@@ -1,6 +1,6 @@
 # A flood stopped growing after a merge or keep-apart
 
-**Found by.** The model tester `ranking`. A second model tester found that the parts of a split learnt no nickname.
+**Found by.** A model tester of the rankings. A second model tester found that the parts of a split learnt no nickname.
 
 **How it showed.** Two halves of a flood were merged, the water spread, and the true rank 1 had no row.
 

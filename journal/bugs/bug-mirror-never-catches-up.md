@@ -1,6 +1,6 @@
 # A mirror never caught up over a link that kept breaking
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** 60 MB of photos never crossed a link that broke every 15 s.
 

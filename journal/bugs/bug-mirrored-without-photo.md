@@ -1,6 +1,6 @@
 # A receipt said "mirrored" for a photo that the mirror never got
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A crowd used up the open files while the mirror caught up. After a disk swap, 1 of 50 photos was left.
 

@@ -1,6 +1,6 @@
 # Missed epochs were ranked under later splits and undos
 
-**Found by.** Admitted in the documents, and shown by the model testers `ranking` and `history`.
+**Found by.** Admitted in the documents, and shown by model testers of the rankings and clients' records.
 
 **How it showed.** An epoch that the hub missed showed a split that was ruled after it ended.
 

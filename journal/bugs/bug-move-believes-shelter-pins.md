@@ -1,6 +1,6 @@
 # After a move, pins at the old shelter were taken at face value
 
-- **Found by** the model tester `disks6`. 62bce8a had it too.
+- **Found by** a model tester of the disks. 62bce8a had it too.
 - **It showed** so: Evacuees had reported floods and fires elsewhere, with their phones' pins at the cloudlet. Those made no events until it was moved, and then three at the old shelter, for one window.
 - **Cause:** A report was read from the site at which it was saved, but learning and matching knew only the present site. So a pin at the old one was passed on as exact.
 - **Fix:** A vote carries its former site, and its pin is judged by that.

@@ -1,6 +1,6 @@
 # Moving a retired cloudlet's reports reopens closed calls and resolved events
 
-- **Found by** the model tester `operator4`.
+- **Found by** a model tester of the operator's tools.
 - **It shows** so: After an export and an import at another cloudlet, closed calls are open again, and a resolved event is "reported again by new people".
 - **Cause:** The import makes new reports of the other cloudlet. Calls and closings know a report and its sender by their cloudlet.
 - **Fix, for calls:** A call carries a digest of its report that leaves out the cloudlet. The hubs take a relayed one with a known digest, at the same position, for the same message. It costs 7 bytes a call and a key in the index.

@@ -1,6 +1,6 @@
 # A multipart report lost its fields, and half a pin went unremarked
 
-**Found by.** The model tester `clients`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** `-F text=...` beside a photo got 201, and only the photo was saved. A pin with `lng` was dropped silently.
 

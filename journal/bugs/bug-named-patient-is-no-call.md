@@ -1,6 +1,6 @@
 # A patient with a name made no call
 
-- **Found by** the model tester `words6`.
+- **Found by** a model tester of the reader.
 - **It showed** so: "Ana Ruiz needs insulin" and "Billy fell in the canal" were no calls. With "my mom" they were.
 - **Cause:** The model was taught that a name is a place. The rule for insulin and oxygen knew a lack, but not a need.
 - **Fix:** A short text whose subject may be a person's name, and which tells of harm but of no place's trouble, is read again with a relative in its place (`feature/patient.go`).

@@ -1,6 +1,6 @@
 # "We are not hurt just trapped" was an all-clear
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** Without a comma, the denial took in the plea, which marked the call and ended the vote. "We are trapped at 12 Elm St. Can you
 come?" was no call, since the full stop was taken for the abbreviation's and the whole was a question.

@@ -1,6 +1,6 @@
 # A few new people were missed in a crowd that repeated a closed event
 
-**Found by.** The model tester `rulings2`.
+**Found by.** A model tester of the rulings.
 
 **How it showed.** 2,000 people went on reporting a resolved event for a window. Three new people then brought it back in 2 tries of 6.
 

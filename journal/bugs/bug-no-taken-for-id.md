@@ -1,6 +1,6 @@
 # "Tel. No" and "Danger? Yes/No" were taken for the id
 
-**Found by.** The model tester `clients10`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** A column "Life in danger? Yes/No" made no call, and gave its rows the ids "Yes" and "No". "Tel. No" and "Apt. No" cost a call its phone or flat. The exit status was 0.
 

@@ -1,6 +1,6 @@
 # A changed copy of a row that 62bce8a imported was saved again
 
-**Found by.** The model tester `clients10`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** A row without an id counted twice, if 62bce8a had imported it and the new import added `--zone`, or a spreadsheet had turned its 0930 into 930.
 

@@ -1,6 +1,6 @@
 # One address halved another event's score
 
-- **Found by** the model tester `events2`.
+- **Found by** a model tester of the events.
 - **It showed** so: One "Fire at 12 Elm Street, Belle Rive" took the 20 reports of "The bridge collapsed in Belle Rive" from their event. Two households did the same to a flood.
 - **Cause:** Addresses made the town a district, or showed it to be no event's name. Reports that gave only the town then matched nothing.
 - **Fix:** They join the event that has three quarters of their kind's placed reports in the town, and an event keeps a listed town's name while its reports rest on it (`soleEventIn` and `keepTowns` in `learn/settings.go`).

@@ -1,6 +1,6 @@
 # Good news of something else ended a vote
 
-**Found by.** The model tester `connectors`.
+**Found by.** A model tester of the connectors.
 
 **How it showed.** "No injuries at Pelican Bridge" took a collapse out of the ranking. "The kids are fine" ended a rescue.
 

@@ -1,6 +1,6 @@
 # Good news of another thing of one kind ended a vote
 
-- **Found by** the model testers `connectors` and `rulings2`.
+- **Found by** model testers of the connectors and the rulings.
 - **It showed** so: "My lights are working" ended its sender's report of a fallen power line. With the same pin, "Heron Bridge is fine" ended that of Pelican Bridge.
 - **Cause:** A report and an all-clear were compared only by kind and by people, and one kind holds many troubles.
 - **Fix:** A report keeps a byte for each of up to seven things that it speaks of, and an all-clear ends it only if it speaks of nothing else, brings all that was lacked, and names no other place. An unknown word thus leaves the vote standing. The sorts of crime, and the model's guess for idioms, are deleted.

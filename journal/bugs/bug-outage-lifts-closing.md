@@ -1,6 +1,6 @@
 # A pause of one cloudlet lifted a closing for good
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Thirty people at one cloudlet repeated a hoax that was marked false, and two at another passed it on. The first cloudlet paused for
 2 s. The partial ranking had the hoax with 2 reporters, the ruling lapsed, and every later ranking had it first with 32. A resolved event came back

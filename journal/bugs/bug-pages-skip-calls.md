@@ -1,6 +1,6 @@
 # Exports and pages skipped rows that were just raised
 
-- **Found by** the model testers `calls` and `connectors`.
+- **Found by** model testers of the calls and the connectors.
 - **It showed** so: A third of the exports of 3,000 rows lacked some that were open throughout.
 - **Cause:** Pages went by a key that a raise moved to the top.
 - **Fix:** An open row keeps its key. The index notes every move, and a listing shows a moved row where it stood when the listing began.

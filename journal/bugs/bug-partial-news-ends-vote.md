@@ -1,6 +1,6 @@
 # A pet's safety, the rescue of some, or "when ..." ended a standing trouble
 
-- **Found by** the model tester `rulings2`.
+- **Found by** a model tester of the rulings.
 - **It showed** so: "The cat is safe with us", "Two were rescued" and "Text me when the power is back" ended their senders' votes, and marked calls all clear.
 - **Cause:** Any pronoun was taken for who was saved, news of nobody freed everyone, and one person spoke for several. "Son" was read as a Spanish verb, so "my son was rescued" freed a whole family. A witness's own safety freed those whom they had reported.
 - **Fix:** `scopeOf` reads whether good news is asserted, and whether it is of a part, a thing or a climb to the roof. `People` tells one from several, and theft from violence. A witness is set apart from the trapped.

@@ -1,6 +1,6 @@
 # A ranking showed the photo of a report that it did not count
 
-- **Found by** the model tester core4. A model helper had noted the cases of a merge and a closing as leads.
+- **Found by** a model tester of the core. Another model had noted the cases of a merge and a closing as leads.
 - **Showed as:** a sender denied her report and later took the denial back. The rankings in between showed her photo.
 - **Cause:** the ledger kept one number for a report, the highest cut at which it counted, and took it to cover all earlier cuts and any rulings.
 - **Fix:** it keeps each word of the cloudlet with its cut, and a hash of the event's merges and closed reports. A word holds from its cut on, under those rulings. Without one, an item shows only if it is no forward, its event has no closed reports in the window, and nothing puts it in doubt. Otherwise its cloudlet is asked.

@@ -1,6 +1,6 @@
 # Adding or removing a photo renewed a report
 
-**Found by.** The model tester `form`, as a part of bug-added-photo-changes-the-vote.md.
+**Found by.** A model tester of the form, as a part of bug-added-photo-changes-the-vote.md.
 
 **How it showed.** A report that got a photo an hour later scored as if it were new, and stayed in the window an hour longer.
 

@@ -1,6 +1,6 @@
 # A call for an ambulance lay at its destination
 
-- **Found by** the model tester `rulings2`.
+- **Found by** a model tester of the rulings.
 - **It showed** so: "We are at Egret School. My father needs an ambulance to Heron Hospital" was placed at the hospital, and named after it.
 - **Cause:** The fix for [the place called fine](bug-placed-at-the-other-place.md) preferred any place in the trouble's clause.
 - **Fix:** A place after "to", "reach" or "hacia" is not preferred, unless help is sent there or the trouble moves there. The goal of a journey is dropped if the text says where its people are.

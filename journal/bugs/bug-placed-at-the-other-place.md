@@ -1,6 +1,6 @@
 # A report lay at the place that it called fine
 
-**Found by.** The model tester `connectors`.
+**Found by.** A model tester of the connectors.
 
 **How it showed.** "Heron Market is ok. Fire at Egret School" was placed at the market.
 

@@ -1,6 +1,6 @@
 # A caller's plea or address was an all-clear
 
-**Found by.** The model testers `calls` and `operator`.
+**Found by.** Model testers of the calls and the operator's tools.
 
 **How it showed.** "There is no boat" and "it is 45 Elm Avenue" marked a trapped caller all clear.
 

@@ -1,6 +1,6 @@
 # A position under other names was dropped without a word
 
-**Found by.** A lead from the model tester `clients12`.
+**Found by.** A lead from a model tester of the clients.
 
 **How it showed.** A report with `"location": {"latitude": ..., "longitude": ...}` was saved with no position and no warning.
 

@@ -1,6 +1,6 @@
 # A question of danger that asked for details made no call
 
-**Found by.** The model tester `clients12`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** A yes under "Are you trapped? If yes, give details" was joined to the text, with no call and no warning. "Is anyone in danger of any kind?" and "Do you need to be rescued?" were ignored.
 

@@ -1,6 +1,6 @@
 # `crest rank --steps` ignored `corrects_id`
 
-**Found by.** The model tester `core10`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Given the reports as their senders sent them, with the `seq` of each receipt, it counted every corrected or withdrawn report: 3 reporters where the cluster rightly had 1.
 

@@ -1,6 +1,6 @@
 # A witness in a read-only folder was not read
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A rolled-back cloudlet whose settings folder was read-only passed as complete with 10 of 30 reports.
 

@@ -1,6 +1,6 @@
 # Reports of a boot that never heard a hub counted after a `resolve`
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** A cut-off cloudlet saved 8 reports, the event was resolved, and the cloudlet rebooted again before it was linked. The 8 brought the event back.
 

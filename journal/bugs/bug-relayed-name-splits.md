@@ -3,7 +3,7 @@
 **Found by.** A model, while it mended the import.
 
 **How it showed.** 24 phones reported a gas leak at one unlisted school, with no pin. Spread over six cloudlets by an import, they were two events.
-The model tester `operator5` also saw an unpinned event lose its ID and title when a retired cloudlet's export was imported 11 km away.
+A model tester of the operator's tools also saw an unpinned event lose its ID and title when a retired cloudlet's export was imported 11 km away.
 
 **Cause.** A name's reach goes by the sites of its cloudlets, although a relayed report's cloudlet says nothing of its place.
 

@@ -1,6 +1,6 @@
 # Restarts of all hubs used up the budgets of quiet links
 
-**Found by.** The model tester `operator`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** Three hubs were stopped and started five times, epochs apart. From the fourth start on they answered no cloudlet for a window, and a call waited as long. 62bce8a did the same.
 A restart of all hubs also brought back the standby of a loss that was long over.

@@ -1,6 +1,6 @@
 # A resting pointer stopped the list of calls
 
-**Found by.** the model tester `calls2`
+**Found by.** A model tester of the calls
 
 **How it showed.** A call was not listed 45 s later.
 

@@ -1,6 +1,6 @@
 # A restore onto a small disk never ended
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** The cloudlet held all reports and calls, since the old photos did not fit.
 

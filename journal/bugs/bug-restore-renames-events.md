@@ -1,6 +1,6 @@
 # A restore gave events new IDs, called them late, and missed a loss
 
-- **Found by** the model testers `operator` and `clients`.
+- **Found by** model testers of the operator's tools and the clients.
 - **It showed** so: Events from after the backup came back under new IDs or as `late`, a rolled-back cloudlet passed as complete, and live CAP messages were not
   replaced. A backup without a checksum loaded with a damaged name.
 - **Cause:** The witness kept only counters. Nothing checked the names in such a backup.

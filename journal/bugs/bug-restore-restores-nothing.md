@@ -1,6 +1,6 @@
 # The documented restore did nothing, or left hubs that could not start
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: With the original of an installed file it said "Restored" beside that file. Under sudo it left files that the hub could not open.
 - **Cause:** A hub's state lies beside its settings, and the restore made whatever was absent, as its caller.
 - **Fix:** A file that no hub has run from is refused if the same hub is installed, or its port is in use; otherwise the output says that the folder was empty.

@@ -1,6 +1,6 @@
 # After a restore, the CAP feed went back, or forgot its live messages
 
-**Found by.** The model tester `blind`, in two ways.
+**Found by.** A model tester, in two ways.
 
 **How it showed.** Until the next ranking, `alerts.atom` linked to the backup's last message, which a lost one had replaced. And after two restores with no ranking between, the next message did not replace the lost ones.
 

@@ -1,6 +1,6 @@
 # A restore left a later cloudlet out of complete rankings
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: A cloudlet that was enrolled, or enrolled again, after the backup was in no list, and what it saved meanwhile never counted.
 - **Cause:** The witness and the memo kept only its ID, from which the restore invented a term.
 - **Fix:** The witness keeps each member whole, with a version that rises across restores. The cloudlets' memo keeps its terms and version. With the witness,

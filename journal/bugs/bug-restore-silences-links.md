@@ -1,6 +1,6 @@
 # A restore silenced the links for an epoch, and refilled the hubs' daily caps
 
-**Found by.** The model tester `hubs2`. The refill was admitted.
+**Found by.** A model tester of the hubs. The refill was admitted.
 
 **How it showed.** After three hubs were restored, the first call came 341 s later, however long they had been down. At 62bce8a it took 4 s.
 The hubs could also send a whole daily cap again.

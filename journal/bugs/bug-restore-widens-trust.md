@@ -1,6 +1,6 @@
 # A replaced key or a revoked token worked again
 
-- **Found by** the model tester `operator`.
+- **Found by** a model tester of the operator's tools.
 - **It showed** so: After a restore a key that `enrol --replace` had shut out was counted. A replaced hub that heard no cloudlet began as new, with its revoked
   first token.
 - **Cause:** Nothing outside the ledger knew that a key had changed. Across machines, silence was taken for a first installation.

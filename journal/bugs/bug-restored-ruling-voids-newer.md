@@ -1,6 +1,6 @@
 # Restoring a ruling voided a newer one, and undoing a split deleted a part's closing
 
-**Found by.** The model testers `ranking` and `history`.
+**Found by.** Model testers of the rankings and clients' records.
 
 **How it showed.** Resolve, undo, resolve, undo the undo: the reports between the two counted. Undoing a split reopened its resolved part.
 

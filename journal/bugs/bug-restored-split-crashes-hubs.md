@@ -1,6 +1,6 @@
 # The hubs panicked at every start after a split was restored
 
-**Found by.** The model tester `ranking`.
+**Found by.** A model tester of the rankings.
 
 **How it showed.** A split was undone, its event faded and came back, the undo was undone, and the hub missed that epoch. Each start then ended in
 `index out of range [-1]`.

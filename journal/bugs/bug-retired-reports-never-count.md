@@ -1,6 +1,6 @@
 # Reports from just before or during a retirement never counted
 
-- **Found by** the model testers `history` and `operator`.
+- **Found by** model testers of clients' records and the operator's tools.
 - **It showed** so: A cloudlet was enrolled again after more than a window. Its 30 reports were in no ranking, and the backlog was empty.
 - **Cause:** Only an epoch's own fleet could be counted, and a gap that no epoch could take was deleted.
 - **Fix:** A revision may add a cloudlet that has joined the fleet since. A gap goes only when its reports have counted, so the status shows any other.

@@ -1,6 +1,6 @@
 # "Sorry, my mistake" freed a trapped household
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** After a plea and a remark, a retraction of the remark marked the call all clear and ended the vote. So did "The gas was a false
 alarm".

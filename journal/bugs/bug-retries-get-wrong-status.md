@@ -1,6 +1,6 @@
 # Retries got the wrong status
 
-**Found by.** The model testers `store` and `operator`.
+**Found by.** Model testers of the store and the operator's tools.
 
 **How it showed.** `/v1/reports/saved` gave 409 for saved corrections. Another `photo_location` got 200. A retry across an upgrade got 409.
 

@@ -1,6 +1,6 @@
 # Retries on a stand-in folder hid its new reports
 
-**Found by.** The model tester `wave3`.
+**Found by.** A model tester.
 
 **How it showed.** The first and last reports that a cloudlet took on an empty mount point were retries. With its disk back, a complete ranking lacked those between.
 

@@ -1,6 +1,6 @@
 # A closed event that was reported anew in a hub outage was not announced as late
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** A fire was resolved, and the hub went down for over a window. Twenty new people reported it. It was in the missed epochs, but
 neither live nor in `/v1/late`.

@@ -1,6 +1,6 @@
 # A later revision dropped a cloudlet
 
-- **Found by** the model tester `hubs`, from an admitted limit.
+- **Found by** a model tester of the hubs, from an admitted limit.
 - **It showed** so: One cloudlet returned from a long cut after another had stopped. The epoch's newest revision had the first one's 20 reports, and lacked the second's.
 - **Cause:** A revision went without any producer that had been missing for 30 s, even if only late.
 - **Fix:** It waits, unless that producer is retired or its loss has been accepted. The hub answers for one whose window the ledger shows to be empty, or whose votes it still holds.

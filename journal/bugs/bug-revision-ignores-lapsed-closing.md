@@ -1,6 +1,6 @@
 # After a return, revisions of earlier epochs ignored the closing
 
-**Found by.** The model tester `core4`.
+**Found by.** A model tester of the core.
 
 **How it showed.** Twenty people repeated a hoax, and thirty new ones rightly brought it back. Revisions of the epochs before them then ranked it by
 the twenty, and announced it as late.

@@ -1,6 +1,6 @@
 # A revision lacked a dead cloudlet that an earlier one had counted
 
-**Found by.** Admitted, and shown by the model tester `hubs`. It came back with [the fix for held-up reports](bug-held-up-waits-for-dead.md).
+**Found by.** Admitted, and shown by a model tester of the hubs. It came back with [the fix for held-up reports](bug-held-up-waits-for-dead.md).
 
 **How it showed.** One cloudlet returned from a long cut after another had died. The revision that counted the first lacked the second, and so its events.
 

@@ -1,6 +1,6 @@
 # A revision lacked its top event if that was merged later
 
-**Found by.** The model tester `history`.
+**Found by.** A model tester of clients' records.
 
 **How it showed.** A cut-off cloudlet's fire was counted live under a merge's survivor. The revision of its own, earlier epoch was complete and had no
 fire.

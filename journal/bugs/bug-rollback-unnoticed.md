@@ -1,6 +1,6 @@
 # A rolled-back folder lost reports under a complete ranking
 
-**Found by.** It was an admitted limit. The model tester `store` showed it on real processes.
+**Found by.** It was an admitted limit. A model tester of the store showed it on real processes.
 
 **How it showed.** Of 30 reports with receipts, a complete ranking counted 10, with and without a mirror.
 

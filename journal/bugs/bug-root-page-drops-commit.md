@@ -1,6 +1,6 @@
 # A damaged root dropped a commit, and a damaged index doubled retries
 
-**Found by.** It was an admitted limit. The model tester `store` showed it on real processes.
+**Found by.** It was an admitted limit. A model tester of the store showed it on real processes.
 
 **How it showed.** A power cut within a second of a commit, with the newest root lost, dropped 20 reports. A lowered count in an index page saved retries twice.
 

@@ -1,6 +1,6 @@
 # People who were safe or only delayed made calls
 
-- **Found by** the model tester `breaker13`, on two new rules for pleas.
+- **Found by** a model tester of the fixes, on two new rules for pleas.
 - **It showed** so: "We have been rescued. Tell my mom I love her", "Road is closed so I won't make it" and "Stuck at work because Main Street is flooded" were calls.
   "Trapped in traffic fire is all around" no longer was.
 - **Causes:** A farewell counted whatever else was said. Any word of flood made "stuck" a plea, and "traffic" outweighed a fire.

@@ -1,6 +1,6 @@
 # The same senders lifted a closing after a window
 
-**Found by.** The model testers `ranking` and `history`. Another model tester lifted a `mark-false` of 33 with five reporters while a cloudlet was
+**Found by.** Model testers of the rankings and clients' records. Another model tester lifted a `mark-false` of 33 with five reporters while a cloudlet was
 away.
 
 **How it showed.** Thirty people went on repeating a hoax. One window after `mark-false` it was rank 1, announced as reported by new people.

@@ -1,6 +1,6 @@
 # A search spent the budget that the link and its call then needed
 
-**Found by.** The model tester `import2`, twice: after an outage of UDP, and after a failover on TCP.
+**Found by.** A model tester of imports, twice: after an outage of UDP, and after a failover on TCP.
 
 **How it showed.** With 12,000 bytes and 5-minute epochs, a call had not come 100 s after a 45 s outage. A cloudlet on TCP was still away 60 s after a failover.
 

@@ -1,6 +1,6 @@
 # A caller's second number was on no row
 
-**Found by.** the model tester `wave3`
+**Found by.** A model tester
 
 **How it showed.** A later contact of the form `new / old` changed nothing.
 

@@ -1,6 +1,6 @@
 # A second resolve was confirmed and closed nothing
 
-**Found by.** The model tester `ranking`.
+**Found by.** A model tester of the rankings.
 
 **How it showed.** Twenty reports came between two resolves in one epoch. The second got 200, and the twenty were ranked.
 

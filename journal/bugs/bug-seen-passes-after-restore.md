@@ -1,6 +1,6 @@
 # After a restore, a call was closed over unseen words
 
-- **Found by** the model tester `core5`.
+- **Found by** a model tester of the core.
 - **It showed** so: A commander had seen version 2, an acknowledgement. A restore lost that, the caller's next words became version 2, and a close with `seen` 2 got a 200.
 - **Cause:** A version is the length of a history, which a restore shortens.
 - **Fix:** A row that began before a restore and has had news since refuses each commander's first decision with `seen`, so that they read it again.

@@ -1,6 +1,6 @@
 # Plain all-clears went unheard, and passed-on ones ended votes
 
-- **Found by** the model tester `words6`, on 280 conversations that it wrote and labelled blind: 3 of 200 troubles were ended, and 60 of 80 all-clears heard.
+- **Found by** a model tester of the reader, on 280 conversations that it wrote and labelled blind: 3 of 200 troubles were ended, and 60 of 80 all-clears heard.
 - **It showed** so: "resolved, thanks" and "were out now thx" ended nothing. "Dicen que es falso, yo lo estoy viendo" and "my mistake, its the cafeteria" ended a fire.
 - **Causes:** A phrase with no subject never ended a call's trouble. "Were" without its apostrophe had no subject. Thanks and "an hour ago" were unknown things. The model had a veto.
   The rescuer, or a stray word, was taken for a place, so the all-clear did not follow its sender's report. "Not true" and "my mistake" were never of the rest of their own text.

@@ -1,6 +1,6 @@
 # A sheet that went on without a header was left out
 
-**Found by.** The model tester `blind12`.
+**Found by.** A model tester.
 
 **How it showed.** Twenty calls in a second sheet were only named as an ignored sheet, with exit status 0.
 
@@ -10,6 +10,6 @@
 
 **Test.** `importer.TestASheetThatGoesOnWithoutAHeaderIsRefused`.
 
-**Tried and failed.** Going by the first row alone refused a workbook for its pivot table, as the model tester `breaker13` showed (`TestASheetWithAHeaderOfItsOwnIsOnlyNamed`).
+**Tried and failed.** Going by the first row alone refused a workbook for its pivot table, as a model tester of the fixes showed (`TestASheetWithAHeaderOfItsOwnIsOnlyNamed`).
 
 **Cost.** A sheet of notes with that shape needs `--sheet`.

@@ -1,6 +1,6 @@
 # A revoked token worked while a restored hub's links were silent
 
-**Found by.** the model tester `hubs2`
+**Found by.** A model tester of the hubs
 
 **How it showed.** For 97 s after three hubs were restored, and for an epoch after a lone hub was put back without its witness.
 

@@ -1,6 +1,6 @@
 # A restore without the witness lost a cloudlet's site
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** A cloudlet that was enrolled after the backup was enrolled again as documented. It had no site, so reports of "right here" made no
 event.

@@ -1,6 +1,6 @@
 # A cloudlet whose link had become slower ignored the hub's clock
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** After its round trip rose from 40 to 600 ms, it missed every ranking that followed `crest accept-clock`.
 

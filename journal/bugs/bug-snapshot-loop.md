@@ -1,6 +1,6 @@
 # One late reply had a hub sent the snapshot for ever
 
-- **Found by** the model tester `hubs`.
+- **Found by** a model tester of the hubs.
 - **It showed** so: A returning hub never caught up, and with another down nothing was published. SIGTERM then did not end the leader (found by the model tester
   `core`).
 - **Cause:** In hashicorp/raft 1.7.3, `appendEntries` compares a request's predecessor with the snapshot only while no entry follows that. Otherwise it looks in

@@ -1,6 +1,6 @@
 # A cloudlet at its daily cap was `unreachable` after a failover
 
-**Found by.** The model tester `core`.
+**Found by.** A model tester of the core.
 
 **How it showed.** The reason was `budget` under the old leader, and `unreachable` for hours under the new.
 

@@ -1,6 +1,6 @@
 # The staff's page lacked calls of over a day ago
 
-- **Found by** a review of limits that were added after a failing run (K61).
+- **Found by** a review of limits that were added after a failing run.
 - **Cause:** The page skipped them, so that the newest would not wait. A first fix still left out those that a commander had acted on, since a month of closed calls would head the list as open.
 - **Fix:** The cloudlet reads them all beside the newer ones, and adds them a hundred at a time. Those with a decision that it has yet to hear have a line of their own, after all other rows. A new message or a decision takes a row out of that line.
 - **Test:** `post.TestEveryOlderCallIsShownAndNoneThatMayBeClosedBuriesAnother`.

@@ -1,6 +1,6 @@
 # Rankings kept the old log's sums after a merge
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A merge near a cut gave complete rankings with 1,100 and 1,400 reporters for 1,300 and 1,200.
 

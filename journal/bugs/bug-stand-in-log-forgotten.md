@@ -1,6 +1,6 @@
 # Reports taken without the data disk vanished under a complete ranking
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A cut-off cloudlet confirmed 20 reports into an empty mount point. With its disk back, a complete ranking counted 10 of 30.
 

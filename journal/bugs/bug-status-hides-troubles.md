@@ -1,6 +1,6 @@
 # The status said that all was well while calls were stuck and pleas refused
 
-**Found by.** The model testers `promise` and `network`.
+**Found by.** Model testers of the promises and the network.
 
 **How it showed.** A lone hub whose disk hung showed no new calls, and stayed ready for up to five minutes. A cloudlet with a full disk refused a plea, and the hub did not name it.
 

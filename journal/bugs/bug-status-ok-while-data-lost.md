@@ -1,6 +1,6 @@
 # `crest status` said ok for a `data-lost` cloudlet whose reports waited
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** Nine reports waited for seven epochs, and both the cloudlet's status and `crest status --dir` exited with 0.
 

@@ -1,6 +1,6 @@
 # A cloudlet on TCP stayed away after a hub's restart, and could not return late in its day
 
-**Found by.** The model tester `hubs`.
+**Found by.** A model tester of the hubs.
 
 **How it showed.** It was back after 16 s, or over 130 s under a daily cap, against 0.4 s by UDP. Past three quarters of the cap it never came back.
 

@@ -1,6 +1,6 @@
 # A couple at home, or a nursing home, broke one fire into a row for each teller
 
-- **Found by** the model tester `grouping6`, in the fixes for namesakes and for lone fires in a town. 62bce8a had one row.
+- **Found by** a model tester of the grouping, in the fixes for namesakes and for lone fires in a town. 62bce8a had one row.
 - **It showed** so: Thirty witnesses, ten people at home and one couple gave twelve rows. "Fire at the nursing home in Belle Rive" gave eleven.
 - **Cause:** Any two pins together made the name a namesake's, so that no lone pin joined the event. Any "home" or "house" before "in" was taken for one of many houses in a town.
 - **Fix:** A name is not a namesake's while its lone pins outnumber those of the smaller groups. A house is one only if no word but a determiner comes before it.

@@ -1,6 +1,6 @@
 # A header of two rows lost its groups' meaning
 
-**Found by.** The model tester `blind12`.
+**Found by.** A model tester.
 
 **How it showed.** "Call taker" above "Phone" made all callers one reporter, so one cleared the call of another. An x under "Life in danger?" and "Yes" made no call.
 
@@ -11,6 +11,6 @@ The names are not joined, since the rows that an earlier release imported are kn
 
 **Test.** `importer.TestAGroupThatChangesWhatANameMeansIsRefused`, `TestOtherRowsAroundAHeaderNeedNoFlag`.
 
-**Tried and failed.** At first any row above the header but a lone cell in the first column was one of groups, and the model tester `breaker13` had files refused for a title such as "Shelter 4 call log". A row with a date, a page or a label is now a title, and so is a cell above both the event and its sender (`TestATitleInAnyCellsIsNoGroup`).
+**Tried and failed.** At first any row above the header but a lone cell in the first column was one of groups, and a model tester of the fixes had files refused for a title such as "Shelter 4 call log". A row with a date, a page or a label is now a title, and so is a cell above both the event and its sender (`TestATitleInAnyCellsIsNoGroup`).
 
 **Cost.** The user must edit the header, or settle that field with `--column`.

@@ -1,6 +1,6 @@
 # A report without a receipt made a restored cloudlet `data-lost`
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** The power failed with a report at the mirror and no receipt sent. The cloudlet restored everything to a new disk, and was `data-lost`.
 

@@ -1,6 +1,6 @@
 # After a restore, an undo took back another commander's ruling
 
-- **Found by** the model tester `core5`.
+- **Found by** a model tester of the core.
 - **It showed** so: A restore lost ruling 1, another commander's got that number, and the first one's undo with `seen` 1 took it back.
 - **Cause:** A ruling's number is its place in the list, which a restore shortens.
 - **Fix:** After a restore, a commander's first ruling with `seen` that concerns another's new ruling gets 409, which names that ruling.

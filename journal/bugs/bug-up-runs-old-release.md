@@ -1,6 +1,6 @@
 # The new `crest up` ran the old release's nodes
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** With the new binary at another path, `crest upgrade` said that the folder was up to date, and all nodes ran 62bce8a.
 

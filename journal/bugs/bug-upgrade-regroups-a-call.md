@@ -10,6 +10,6 @@ Only the old sorter itself could make that exact. What is left matters only if a
 
 One difference stays. 068a042 showed a correction also in a row that lacked the word which it corrects. It is now only in its own row, and the test names that one message.
 
-**A failed attempt** (K24), "Try a margin on the list versions of format 5", took each old `seen_all` as two lower, so that a row in doubt stays listed. Two rows of the fixtures then lost a closing that was confirmed, while without the margin all match. It was reverted.
+**A failed attempt**, "Try a margin on the list versions of format 5", took each old `seen_all` as two lower, so that a row in doubt stays listed. Two rows of the fixtures then lost a closing that was confirmed, while without the margin all match. It was reverted.
 
 **A second failed attempt,** "Try to count no search for words after a withdrawal's correction". `calls.TestTheUpgradeCountsTheListsVersionAsFormat5Did` now holds the count to 068a042's own, entry by entry, and is the test of `old-sender-decision-drifts`. Two of its five misses correct a withdrawal, so the attempt counted no search there. It mended neither, and made four more. The five have at least three causes, each a place where the old sorter filed a correction in other rows.

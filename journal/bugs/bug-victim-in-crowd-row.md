@@ -1,6 +1,6 @@
 # A victim's own call was filed among the onlookers
 
-**Found by.** The model tester `clients4`.
+**Found by.** A model tester of the clients.
 
 **How it showed.** "I am trapped in the basement, call 504 555 0101", from a pin on the building, was only in the history of the crowd's row.
 

@@ -1,6 +1,6 @@
 # Viewers lost words and counts of a plea
 
-**Found by.** the model tester `calls2`
+**Found by.** A model tester of the calls
 
 **How it showed.** `Trapped in attic.please hurry` became `Trapped [e-mail] hurry`, and `3 Kids` lost its number.
 
@@ -13,4 +13,4 @@
 **Cost.** `at home.help` still looks like an address.
 
 **Tried and failed.** A test for a public suffix, since `help`, `no` and `my` are all among them. Any word for people as a count, which showed
-`214 Niños Héroes`. The model tester `wave3` found both: `TestAPleaThatRunsOnIsNoAddress`, `TestAStreetNamedAfterPeopleKeepsItsHousesHidden`.
+`214 Niños Héroes`. A model tester found both: `TestAPleaThatRunsOnIsNoAddress`, `TestAStreetNamedAfterPeopleKeepsItsHousesHidden`.

@@ -1,6 +1,6 @@
 # A viewer read a contact in an event's sample text and names
 
-**Found by.** The model tester `clients4`. The names were found while fixing it.
+**Found by.** A model tester of the clients. The names were found while fixing it.
 
 **How it showed.** A contact of "Telegram" and a handle, repeated in the text, was taken out of the call but not out of the event's page. The handle also became the event's name, in every feed.
 

@@ -1,6 +1,6 @@
 # Waiting connections filled the memory
 
-**Found by.** The model tester `store`.
+**Found by.** A model tester of the store.
 
 **How it showed.** 600 connections with 55 KB of short header lines took a cloudlet to 570 MB.
 

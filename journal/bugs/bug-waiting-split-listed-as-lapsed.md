@@ -1,6 +1,6 @@
 # A split that waited was listed as lapsed
 
-**Found by.** The model testers `ranking` and `history`.
+**Found by.** Model testers of the rankings and clients' records.
 
 **How it showed.** It stayed lapsed after it was carried out, and a repeat was recorded as a new ruling.
 

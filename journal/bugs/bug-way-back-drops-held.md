@@ -1,6 +1,6 @@
 # The way back from a rollback dropped held reports
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A mirrored cloudlet held 20 reports on an old copy of its folder. The export left them out, and the original folder came back as `data-lost` for good.
 

@@ -1,6 +1,6 @@
 # With a mirror, the way back from `data-lost` renumbered receipts
 
-**Found by.** The model tester `operator4`.
+**Found by.** A model tester of the operator's tools.
 
 **How it showed.** A cloudlet took reports while its mirror was down, ran on an empty folder, and got its own back. Its receipts were renumbered
 behind the stand-in's, so old all-clears cancelled newer reports, and it stayed `data-lost`.

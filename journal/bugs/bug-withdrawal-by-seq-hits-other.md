@@ -1,6 +1,6 @@
 # A withdrawal by seq took back another report
 
-**Found by.** The model tester `store2`.
+**Found by.** A model tester of the store.
 
 **How it showed.** A phone used one id twice, once while the cloudlet held reports. Withdrawing the first by its seq dropped the second.
 

@@ -1,6 +1,6 @@
 # One withdrawal erased the position that five others gave
 
-**Found by.** The model tester `core10`, in the fix of bug-event-keeps-wrong-landmark.md.
+**Found by.** A model tester of the core, in the fix of bug-event-keeps-wrong-landmark.md.
 
 **How it showed.** Five witnesses pinned a fire, and a sixth pinned it and took that back. Once the five had left the window, and only reports without pins remained, the event had no position.
 

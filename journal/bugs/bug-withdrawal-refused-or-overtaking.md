@@ -1,6 +1,6 @@
 # A withdrawal was refused in a restore, or overtook its report
 
-**Found by.** The model testers `store` and `history`.
+**Found by.** Model testers of the store and clients' records.
 
 **How it showed.** A sender's own withdrawal by seq got 403. One that came before its report got 201, and the report counted.
 

@@ -1,6 +1,6 @@
 # A withdrawn report's photo and text stayed
 
-- **Found by** the model testers `history` and `calls`.
+- **Found by** model testers of clients' records and the calls.
 - **It showed** so: For good after a cut, an outage or a restart, and always beside the first ranking that did not count it.
 - **Cause:** An item showed until a notice came. Only the newest ranking's were asked about, and "cannot count" was taken for "still counts".
 - **Fix:** An item shows only once its cloudlet has confirmed it at or after the ranking's cut, by its list or by an answer. The ledger keeps the highest such cut.

@@ -1,6 +1,6 @@
 # After a restore, words from another cloudlet can come before their call
 
-- **Found by** the model tester `calls6`.
+- **Found by** a model tester of the calls.
 - **It showed** so: The cloudlet with the later words linked first. Each word headed a row with no tie to its call, which lacked its address.
 - **Cause:** A later word whose sender has no row founds one, and the call that follows does not look for it.
 - **Fix:** The hub keeps each such word by its sender, and sorts it again when a call comes, as the twin of [a held correction](bug-held-version-leaves-old-plea.md) is. The row that it heads then follows the call. A withdrawal or an all-clear, which was dropped, waits in the same way.

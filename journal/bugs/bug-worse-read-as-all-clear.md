@@ -1,6 +1,6 @@
 # Worse news was read as an all-clear
 
-**Found by.** The model tester `connectors`.
+**Found by.** A model tester of the connectors.
 
 **How it showed.** "The water hasn't gone down" and "Ya llegó el agua hasta el cuello" ended votes and marked calls. So did "Fire at Clear Creek School" and "Heard the school exploded".
 

@@ -1,6 +1,6 @@
 # Passing write errors left reports uncounted
 
-**Found by.** The model testers `store` and `hubs`.
+**Found by.** Model testers of the store and the hubs.
 
 **How it showed.** After a bad spell, 20 saved reports counted in no ranking, or an intact cloudlet stayed `data-lost`.
 

@@ -1,6 +1,6 @@
 # A call that was corrected to no danger was not marked
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** Taking off the tick, correcting to "We have been rescued", or saying so from a shelter marked no row.
 - **Cause:** The first two stayed plain additions, and the new pin counted as another household's.

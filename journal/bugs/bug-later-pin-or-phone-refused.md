@@ -1,6 +1,6 @@
 # A lone caller's later pin or phone was taken for another household's
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** A landmark, a number typed without dashes, a fix after a mast's, or a new number never reached the row.
 - **Cause:** Each counted as a difference, and a difference voided the whole message.

@@ -1,6 +1,6 @@
 # A call whose correction came first stood unmarked
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** The withdrawn call was open and unmarked, and so was one at a corrected address.
 - **Cause:** The correction had nothing to correct when it was read.

@@ -1,6 +1,6 @@
 # After a second plea, an address filled no row
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** Two pleas made two rows, and the address, pin and phone that followed were only in a history.
 - **Cause:** A word was plainly about a row only if its device had one.

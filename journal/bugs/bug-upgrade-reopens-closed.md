@@ -1,6 +1,6 @@
 # The upgrade opened closed calls
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** Rows that a commander had closed were open again, though nobody had written since.
 - **Cause:** The new rules send old later words, and each opened its row.

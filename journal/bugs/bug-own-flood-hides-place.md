@@ -1,6 +1,6 @@
 # A caller who mentions the water lost their pin and phone
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** The row had no position or contact after "The water is still rising" with both.
 - **Cause:** Any other hazard made a later word an aside, though it named no place.

@@ -1,6 +1,6 @@
 # An acknowledged call that pleaded again sank in the wait
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** It was last in `order=oldest`.
 - **Cause:** Any row that was not open got a new turn.

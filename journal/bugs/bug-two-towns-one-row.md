@@ -1,6 +1,6 @@
 # One reporter name at two cloudlets joined two towns' calls
 
-Found by the model tester `calls2`.
+Found by a model tester of the calls.
 
 - **How it showed:** Two calls from "12 Main Street" shared a row, and "Here" at a far cloudlet placed a call.
 - **Cause:** An equal address counted at any cloudlet, and so did any cloudlet's site.
