@@ -36,7 +36,7 @@
         required: true
         content:
           application/json:
-            schema: {type: object, required: [name], properties: {name: *string, drill: {type: boolean}, carry: {type: boolean, description: Takes a real operation's open calls along.}, by: *by}}
+            schema: {type: object, required: [name], properties: {name: *string, drill: {type: boolean}, carry: {type: boolean, description: Takes a real operation's calls and incidents in hand along.}, by: *by}}
       responses:
         "200": {description: The new operation., content: {application/json: {schema: *operation}}}
         default: *error

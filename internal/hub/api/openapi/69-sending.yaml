@@ -2,7 +2,7 @@
       type: object
       description: It needs text, a tag, a photo, `danger` or `withdraws`. Any field may be absent, null or empty.
       properties:
-        id: {type: string, nullable: true, description: At most 512 bytes. The same reporter and id always get the same receipt.}
+        id: {type: string, nullable: true, description: At most 512 bytes. Within an operation the same reporter and id get the same receipt.}
         reporter: {type: string, nullable: true, description: At most 512 bytes. Names one device in the whole fleet.}
         time: {type: string, nullable: true, description: "The phone's claim, in at most 128 bytes, which decides nothing."}
         text: {type: string, nullable: true, description: At most 32 KiB.}
