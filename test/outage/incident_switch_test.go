@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 )
@@ -32,7 +31,7 @@ func TestACarriedIncidentKeepsItsTeamAndGetsItsEventBack(t *testing.T) {
 	r.wantText("/v1/incidents/"+ids[0], "Engine 4")
 }
 
-func TestEachPartOfAMergedIncidentKeepsItsIDAndTheTeamsAcrossASwitch(t *testing.T) {
+func TestAMergedIncidentStaysOneWithItsTeamsAcrossASwitch(t *testing.T) {
 	r := start(t, plan{})
 	r.tell(near, market, 6)
 	r.tell(far, depot, 6)
@@ -42,25 +41,27 @@ func TestEachPartOfAMergedIncidentKeepsItsIDAndTheTeamsAcrossASwitch(t *testing.
 	}
 	r.rule("merge", ids[0], ids[1])
 	r.until("the merge is announced", func() bool { return len(r.announced(ranking.Merge)) > 0 })
-	wantTeams := func(when string) {
+	wantOne := func(when string) {
+		r.until("there is one incident "+when, func() bool { return len(get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents) == 1 })
 		for _, id := range ids {
 			r.wantText("/v1/incidents/"+id, "Boat 2")
-			if in := get[incident.Incident](r, "/v1/incidents/"+id); len(in.Charges) != 2 || !slices.Contains(in.Charges, teams[0]) || !slices.Contains(in.Charges, teams[1]) {
+			in := get[incident.Incident](r, "/v1/incidents/"+id)
+			words := slices.DeleteFunc(slices.Clone(in.History), func(s incident.Step) bool { return s.By != "Sector 4" })
+			if len(in.Charges) != 2 || !slices.Contains(in.Charges, teams[0]) || !slices.Contains(in.Charges, teams[1]) || len(words) != 2 {
 				t.Fatalf("%s, %s is %+v", when, id, in)
 			}
 		}
 	}
 	for _, name := range []string{"second", "third"} {
 		r.crest("operation", "start", name, "--carry")
-		wantTeams("in the " + name + " operation")
+		wantOne("in the " + name + " operation")
 	}
 	r.awaitFollowing()
 	r.tell(near, market, 6)
 	r.tell(far, depot, 6)
-	if again := r.ranked(market, depot); !slices.Equal(again, ids) {
-		t.Fatalf("%v are back as %v", ids, again)
-	}
-	wantTeams("once it is reported again")
-	all := get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents
-	knownbug.Always(t, "merge-ends-at-a-switch", errorIf(len(all) > 1, "the merged incident is two"))
+	r.until("both are ranked as one", func() bool {
+		events := get[ranking.Ranking](r, "/v1/rankings/latest").Events
+		return len(events) == 1 && events[0].Reporters == 12 && slices.Contains(ids, events[0].ID)
+	})
+	wantOne("once it is reported again")
 }

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
 )
@@ -18,13 +19,16 @@ import (
 type CarriedIncidents struct {
 	Handlings []incident.Handling `json:"handlings,omitempty"`
 	Events    []catalog.Event     `json:"events,omitempty"`
+	// Merged is as in a step.Remembered. Merges are the Events that rulings have joined, which the next operation rules again.
+	Merged map[catalog.ID]catalog.ID `json:"merged,omitempty"`
+	Merges [][]string                `json:"merges,omitempty"`
 	// Seen counts the handlings that they were worked out from.
 	Seen int `json:"seen"`
 }
 
 // IncidentsInHand returns those that a person has acted on, and has not closed.
 func (l *Ledger) IncidentsInHand(now time.Time) *CarriedIncidents {
-	carried := &CarriedIncidents{Seen: l.Handlings()}
+	carried := &CarriedIncidents{Seen: l.Handlings(), Merged: map[catalog.ID]catalog.ID{}}
 	if carried.Seen == 0 {
 		return carried
 	}
@@ -35,34 +39,61 @@ func (l *Ledger) IncidentsInHand(now time.Time) *CarriedIncidents {
 		if !slices.ContainsFunc(in.History, func(s incident.Step) bool { return s.What == incident.Handled }) {
 			continue
 		}
-		for _, event := range eventsApart(&in, known) {
-			about := incident.Subject{Description: ranking.Description{Title: event}}
-			if in.About != nil {
-				about = *in.About
-			}
-			if id, err := catalog.ParseID(event); err == nil {
-				if d, isKnown := describer.Describe(id); isKnown {
-					about.Description = d
-				}
-				if e := known.Lookup(id); e != nil {
-					carried.Events = append(carried.Events, *e)
-				}
-			}
-			carried.Handlings = append(carried.Handlings, in.Retold(event, about, now)...)
+		about := incident.Subject{Description: ranking.Description{Title: in.ID}}
+		if in.About != nil {
+			about = *in.About
 		}
+		if d, isKnown := describer.Describe(numberOf(in.ID)); isKnown {
+			about.Description = d
+		}
+		carried.Handlings = append(carried.Handlings, in.Retold(carried.addEvents(&in, known), about, now)...)
 	}
+	carried.addUnheardMerges(known, new(l.view()).newest().rules)
 	return carried
 }
 
-// eventsApart returns an incident's ID, and those of its parts that only a ruling holds to it. That ends with the operation, so each needs the teams.
-func eventsApart(in *incident.Incident, known *catalog.Catalog) []string {
-	all := []string{in.ID}
-	for _, part := range in.Events {
-		if id, err := catalog.ParseID(part); err == nil && !slices.Contains(all, known.Heir(id).String()) && known.Lookup(known.Heir(id)) != nil {
-			all = append(all, known.Heir(id).String())
+// addEvents returns the IDs that the next operation knows an incident by.
+func (c *CarriedIncidents) addEvents(in *incident.Incident, known *catalog.Catalog) []string {
+	ids, entries := []string{in.ID}, []string{}
+	for _, name := range slices.Concat(ids, in.Events) {
+		id, err := catalog.ParseID(name)
+		heir := known.Heir(id)
+		entry := known.Lookup(heir)
+		if err != nil || entry == nil {
+			continue
+		}
+		if !slices.Contains(entries, heir.String()) {
+			entries, c.Events = append(entries, heir.String()), append(c.Events, *entry)
+		}
+		if id != heir {
+			c.Merged[id] = heir
+		}
+		for _, own := range []string{heir.String(), name} {
+			if !slices.Contains(ids, own) {
+				ids = append(ids, own)
+			}
 		}
 	}
-	return all
+	if len(entries) > 1 {
+		c.Merges = append(c.Merges, entries)
+	}
+	return ids
+}
+
+// addUnheardMerges adds the rulings that no step has carried out yet, such as those of the last switch.
+func (c *CarriedIncidents) addUnheardMerges(known *catalog.Catalog, newest *rules.Rules) {
+	staysBehind := func(name string) bool {
+		return !slices.ContainsFunc(c.Events, func(e catalog.Event) bool { return e.ID == known.Heir(numberOf(name)) })
+	}
+	for _, r := range newest.InForce() {
+		if r.Action == rules.Merge && !slices.Contains(known.Heard, r.Seq) && !slices.ContainsFunc(r.Events, staysBehind) {
+			events := make([]string, len(r.Events))
+			for i, name := range r.Events {
+				events[i] = known.Heir(numberOf(name)).String()
+			}
+			c.Merges = append(c.Merges, events)
+		}
+	}
 }
 
 // takeIncidents has the next operation remember their events.
@@ -73,7 +104,14 @@ func (m *memory) takeIncidents(carried *CarriedIncidents, e *effect) error {
 	if carried.Seen != m.incidents.handlings.Len() {
 		return ErrDecisionInDoubt
 	}
-	e.fact.Began.Events = step.Remembered{}.Join(step.Remembered{Events: carried.Events})
-	e.state = step.Remember(e.state, e.fact.Began.Events)
+	f := e.fact.Began
+	f.Events = step.Remembered{}.Join(step.Remembered{Events: carried.Events, Merged: carried.Merged})
+	e.state = step.Remember(e.state, f.Events)
+	for _, events := range carried.Merges {
+		f.Places = append(f.Places, rules.Ruling{
+			Seq: uint64(len(f.Places) + 1), At: f.Operations.Running().ID.Time(), Action: rules.Merge, Events: events,
+			By: "crest", Note: "They were one event when the last operation ended.",
+		})
+	}
 	return nil
 }
