@@ -42,7 +42,9 @@ func TestAMergedIncidentStaysOneWithItsTeamsAcrossASwitch(t *testing.T) {
 	r.rule("merge", ids[0], ids[1])
 	r.until("the merge is announced", func() bool { return len(r.announced(ranking.Merge)) > 0 })
 	wantOne := func(when string) {
-		r.until("there is one incident "+when, func() bool { return len(get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents) == 1 })
+		r.until("there is one incident "+when, func() bool {
+			return len(get[struct{ Incidents []incident.Incident }](r, "/v1/incidents").Incidents) == 1
+		})
 		for _, id := range ids {
 			r.wantText("/v1/incidents/"+id, "Boat 2")
 			in := get[incident.Incident](r, "/v1/incidents/"+id)

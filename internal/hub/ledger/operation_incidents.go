@@ -19,7 +19,7 @@ import (
 type CarriedIncidents struct {
 	Handlings []incident.Handling `json:"handlings,omitempty"`
 	Events    []catalog.Event     `json:"events,omitempty"`
-	// Merged is as in a step.Remembered. Merges are the Events that rulings have joined, which the next operation rules again.
+	// Merged is as in a step.Remembered. Merges are pairs of the Events that rulings have joined, which the next operation rules again.
 	Merged map[catalog.ID]catalog.ID `json:"merged,omitempty"`
 	Merges [][]string                `json:"merges,omitempty"`
 	// Seen counts the handlings that they were worked out from.
@@ -48,50 +48,68 @@ func (l *Ledger) IncidentsInHand(now time.Time) *CarriedIncidents {
 		}
 		carried.Handlings = append(carried.Handlings, in.Retold(carried.addEvents(&in, known), about, now)...)
 	}
-	carried.addUnheardMerges(known, new(l.view()).newest().rules)
+	newest, _ := l.NewestRules()
+	carried.Events = step.Remembered{}.Join(step.Remembered{Events: carried.Events}).Events // each once
+	carried.addMerges(known, newest.InForce())
 	return carried
 }
 
 // addEvents returns the IDs that the next operation knows an incident by.
 func (c *CarriedIncidents) addEvents(in *incident.Incident, known *catalog.Catalog) []string {
-	ids, entries := []string{in.ID}, []string{}
-	for _, name := range slices.Concat(ids, in.Events) {
+	ids := []string{in.ID}
+	names := slices.Concat(ids, in.Events)
+	for _, part := range known.Overlay().Parts(numberOf(in.ID))[1:] { // Some may never have been ranked.
+		names = append(names, part.String())
+	}
+	for _, name := range names {
 		id, err := catalog.ParseID(name)
 		heir := known.Heir(id)
-		entry := known.Lookup(heir)
-		if err != nil || entry == nil {
-			continue
-		}
-		if !slices.Contains(entries, heir.String()) {
-			entries, c.Events = append(entries, heir.String()), append(c.Events, *entry)
-		}
-		if id != heir {
-			c.Merged[id] = heir
-		}
-		for _, own := range []string{heir.String(), name} {
-			if !slices.Contains(ids, own) {
-				ids = append(ids, own)
+		if entry := known.Lookup(heir); err == nil && entry != nil {
+			if c.Events, ids = append(c.Events, *entry), append(ids, heir.String(), name); id != heir {
+				c.Merged[id] = heir
 			}
 		}
 	}
-	if len(entries) > 1 {
-		c.Merges = append(c.Merges, entries)
-	}
-	return ids
+	return union(nil, ids, func(id string) string { return id })
 }
 
-// addUnheardMerges adds the rulings that no step has carried out yet, such as those of the last switch.
-func (c *CarriedIncidents) addUnheardMerges(known *catalog.Catalog, newest *rules.Rules) {
-	staysBehind := func(name string) bool {
-		return !slices.ContainsFunc(c.Events, func(e catalog.Event) bool { return e.ID == known.Heir(numberOf(name)) })
+// addMerges goes by the newest rulings, also those that no step has carried out yet. What one of those would part stays apart.
+func (c *CarriedIncidents) addMerges(known *catalog.Catalog, inForce []rules.Ruling) {
+	overlay, mayStayOne := known.Overlay(), map[catalog.ID]bool{}
+	for _, e := range c.Events {
+		mayStayOne[e.ID] = true
 	}
-	for _, r := range newest.InForce() {
-		if r.Action == rules.Merge && !slices.Contains(known.Heard, r.Seq) && !slices.ContainsFunc(r.Events, staysBehind) {
-			events := make([]string, len(r.Events))
-			for i, name := range r.Events {
-				events[i] = known.Heir(numberOf(name)).String()
+	var joined [][]catalog.ID
+	for _, r := range inForce {
+		for _, o := range known.OrdersOf(r.Seq) {
+			if o.Joins() {
+				joined = append(joined, o.Events)
 			}
-			c.Merges = append(c.Merges, events)
+		}
+		if _, isHeard := slices.BinarySearch(known.Heard, r.Seq); isHeard && !slices.Contains(known.Waiting, r.Seq) {
+			continue
+		}
+		var named []catalog.ID
+		for _, event := range r.Events {
+			named = append(named, numberOf(event))
+		}
+		switch r.Action {
+		case rules.Merge:
+			joined = append(joined, named)
+		case rules.Split, rules.KeepApart:
+			for _, part := range overlay.Parts(named[0]) {
+				delete(mayStayOne, part)
+			}
+		}
+	}
+	for _, events := range joined {
+		var first catalog.ID
+		for _, id := range events {
+			if id = known.Heir(id); mayStayOne[id] && first == 0 {
+				first = id
+			} else if mayStayOne[id] && id != first {
+				c.Merges = append(c.Merges, []string{first.String(), id.String()})
+			}
 		}
 	}
 }
