@@ -16,10 +16,11 @@ type reincarnation struct {
 	At time.Time `json:"at"`
 	// Lost means that no operator has accepted the loss.
 	Lost bool `json:"lost,omitempty"`
-	// Trace is only in the command. Of it, the fact keeps the Events and Rankings that were lost.
+	// Trace is only in the command. Of it, the fact keeps the Events and Rankings that were lost, and the Warnings.
 	Trace    *Trace          `json:"trace,omitempty"`
 	Events   step.Remembered `json:"events,omitzero"`
 	Rankings []Published     `json:"rankings,omitempty"`
+	Warnings warnings        `json:"warnings,omitempty"`
 	// SitesFrom is the first epoch of the sites that the Members bring back.
 	SitesFrom int64 `json:"sites_from,omitempty"`
 }
@@ -69,6 +70,9 @@ func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f := &reincarnation{Reach: m.reach().Join(c.Reach), At: c.At, Lost: c.Lost, SitesFrom: max(m.newest().from, m.firstOpenEpoch())}
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
+	if c.Trace != nil {
+		f.Warnings = c.Trace.Warnings
+	}
 	if isOfALaterOperation := f.Operations.Running().ID != m.operations.held; c.Trace != nil && isOfALaterOperation {
 		e.marks = m.marksAfter(c.Trace) // Its events must not stay in this one's record.
 	} else if c.Trace != nil {
@@ -93,7 +97,7 @@ func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
 	m.rebornAt, m.remembered = f.At, m.remembered.Join(f.Events)
 	m.decisions.count, m.rebornAfter = f.Decisions, f.Facts
-	m.operations.list = m.operations.list.Join(f.Operations)
+	m.operations.list, m.operations.regained = m.operations.list.Join(f.Operations), m.operations.regained.with(f.Warnings)
 	m.hiddenShots = union(m.hiddenShots, f.HiddenShots, shotKey)
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, p := range f.Rankings {

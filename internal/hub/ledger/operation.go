@@ -68,7 +68,7 @@ type beganFact struct {
 	// Ended is the operation whose record lies in the volumes after the last one's, through the one that ends with this fact.
 	Ended operation.ID        `json:"ended"`
 	Used  ranking.Incarnation `json:"used"`
-	// Places are the rulings that add to the gazetteer.
+	// Places are the rulings that add to the gazetteer, and then the merges of the incidents that it takes over.
 	Places []rules.Ruling `json:"places,omitempty"`
 	// Former, unless nil, has the next operation keep the versions of the rules that cloudlets may still read by.
 	Former *formerRules `json:"former,omitempty"`
@@ -101,6 +101,8 @@ type operationMemory struct {
 	// progress is replaced, never changed.
 	progress map[string]operation.Progress
 	fetches  []operation.Fetch
+	// regained is from the traces of restores.
+	regained warnings
 	// realAtBranch is RealInTheDrill for a branch, which knows no operation itself.
 	realAtBranch func(producer string, c *call.Call) bool
 }
@@ -342,14 +344,14 @@ func (m *memory) unwarned(drill operation.Operation, asEarlier bool) (ids []stri
 
 // missedDrill reports whether a cloudlet has not followed a drill, and was last known to work in a real operation.
 func (o operationMemory) missedDrill(cloudlet string, drill operation.Operation) bool {
-	last := o.progress[operation.CloudletNode(cloudlet)].Running
-	i, _ := o.list.Index(last)
-	return drill.Drill && last < drill.ID && !o.list[i].Drill
+	last, _ := o.warningOf(cloudlet, drill)
+	i, _ := o.list.Index(last.Running)
+	return drill.Drill && last.Running < drill.ID && !o.list[i].Drill
 }
 
 // isUnheard reports whether a cloudlet has never linked, in a drill after the first operation. It may have been enrolled in a real one.
 func (m *memory) isUnheard(cloudlet string, drill operation.Operation) bool {
-	_, hasFollowed := m.operations.progress[operation.CloudletNode(cloudlet)]
+	_, hasFollowed := m.operations.warningOf(cloudlet, drill)
 	_, wasCounted := m.marks[cloudlet]
 	return drill.Drill && drill.ID != 0 && !hasFollowed && !wasCounted
 }
@@ -371,9 +373,11 @@ func (l *Ledger) RealInTheDrill() func(producer string, c *call.Call) bool {
 			return m.NoDrill
 		}
 		// Its cloudlet may have been away since an earlier drill. One that is held has seq 0, and is on a disk that may not know of this one.
-		wasUnwarned := !c.HeldInADrill && o.progress[operation.CloudletNode(producer)].Missed(c.Seq)
+		here, _ := o.warningOf(producer, drill)
+		wasUnwarned := !c.HeldInADrill && here.Missed(c.Seq)
 		if isACopy := m.Home != producer; isACopy { // Its counter is no higher than its seq at home.
-			wasUnwarned = wasUnwarned || c.Origin.Counter <= o.progress[operation.CloudletNode(m.Home)].LastMissed()
+			atHome, _ := o.warningOf(m.Home, drill)
+			wasUnwarned = wasUnwarned || c.Origin.Counter <= atHome.LastMissed()
 		}
 		return wasUnwarned || o.missedDrill(m.Home, drill) || view.isUnheard(m.Home, drill) || o.list.WasRealBefore(drill.ID, m)
 	}

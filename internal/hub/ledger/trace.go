@@ -19,6 +19,8 @@ type Trace struct {
 	Epoch int64           `json:"epoch"`
 	Marks map[string]Mark `json:"marks"`
 	step.Remembered
+	// Warnings say which cloudlets had heard of a drill.
+	Warnings warnings `json:"warnings,omitempty"`
 	// Latest are the last rankings that were the latest, in order, and then those that earlier restores lost.
 	Latest []Published `json:"latest,omitempty"`
 }
@@ -39,6 +41,7 @@ func (l *Ledger) Trace() *Trace {
 	defer l.mu.RUnlock()
 	m := &l.mem
 	t := &Trace{Operation: m.operations.held, Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
+	t.Warnings = m.operations.regained.with(m.operations.progress)
 	for _, epoch := range m.epochs[max(len(m.epochs)-tracedEpochs, 0):] {
 		for _, index := range m.revisions[epoch] {
 			if m.wasLatest(index) {

@@ -116,10 +116,9 @@ func (s *Service) counted() map[string]uint64 {
 
 // keepOnlyRealStubs leaves out those of a drill. A stub has no time, and its counter is no higher than its seq.
 func (s *Service) keepOnlyRealStubs(all map[string]call.Stubs, drill operation.Operation) {
-	progress := s.Ledger.Progress()
 	for producer, stubs := range all {
 		all[producer] = slices.DeleteFunc(stubs, func(stub call.Stub) bool {
-			first := progress[operation.CloudletNode(stub.Origin.Producer)]
+			first := s.Ledger.WarningOf(stub.Origin.Producer, drill)
 			return first.Running >= drill.ID && stub.Origin.Counter > first.LastMissed()
 		})
 	}
