@@ -15,5 +15,12 @@
 - **Cause:** Only the whole's event was remembered, and a handling had no room for several teams.
 - **Fix:** Each part that only a ruling holds goes along under its own ID, with the whole's history and a note that names the whole. The last handling keeps the pairs of owner and ticket.
 - **Wrong at first:** A second switch flattened the pairs again, since the joined names were equal. The test showed that.
-- **Not tried,** for lack of time: carrying the ruling itself, which the first step would have to obey for faded events. So the parts are separate incidents until they are merged again, which is `merge-ends-at-a-switch`.
-- **Test:** `outage.TestEachPartOfAMergedIncidentKeepsItsIDAndTheTeamsAcrossASwitch`.
+- **Left at first:** The parts were separate incidents, and merging them again showed each note twice. An ID that crest itself had merged away led nowhere.
+
+## The merge ended at the switch
+
+- **Fix:** The next operation begins with a `merge` ruling for each pair that the newest rulings join, by "crest". Its first step carries that out like any other, since a ruling may name faded events, and a commander can undo it. The handlings name all of the incident's IDs, so each stands once in the history. The IDs that crest had merged away go along with the remembered events.
+- **Not chosen:** Putting the merge straight into the first catalog. The verifier and a restore would each need that order too, and the ruling already reaches both.
+- **Wrong at first:** The pairs came from the catalog, so a merge that a commander had just undone or split, before any step, would have come back. They now come from the rulings in force.
+- **Cost:** The parts show as two incidents until the new operation's first ranking, which announces the merge again. If neither is reported by then, the lower ID survives. A second switch before that ranking shows the notes twice.
+- **Tests:** `outage.TestAMergedIncidentStaysOneWithItsTeamsAcrossASwitch`, `ledger.TestEachIDOfACarriedIncidentLeadsToItAndItsMergeIsRuledAgain`, `TestASwitchJoinsNothingThatACommanderHasJustParted`. The tester's script is right.
