@@ -23,8 +23,11 @@ type log struct {
 type saved struct {
 	*Report
 	sent, confirmed time.Time
-	// replacedBy is the seq of the whole report, if this is only its first version.
+	// replacedBy is the seq of the whole report, if this is only its first version. The first is the vote, since the whole only adds a photo.
 	replacedBy uint64
+	// follows is that first seq, in the whole. mayFollow means that the seq may be that of a report without a receipt instead.
+	follows   uint64
+	mayFollow bool
 	// origin is known from a Line, and endedBy is then the seq of what corrects it or saves it again, if anything does.
 	origin  string
 	endedBy uint64
@@ -61,6 +64,11 @@ func (j *judge) addLog(l *log) {
 	j.enterLines(l)
 	firsts := l.firstVersions()
 	strangers := l.head - uint64(len(l.saved)+len(firsts))
+	for seq, first := range firsts {
+		whole := l.saved[first.replacedBy]
+		whole.follows, whole.mayFollow = seq, l.doubtful > 0
+		l.saved[first.replacedBy] = whole
+	}
 	if l.doubtful == 0 {
 		maps.Copy(l.saved, firsts) // so the rankings must count each as just that
 	}

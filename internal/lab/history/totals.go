@@ -27,8 +27,7 @@ func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects
 	for i, p := range e.step.Producers {
 		for seq := p.Cut; p.value(seq) > 0; seq-- {
 			s := logs[i].saved[seq]
-			replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut
-			if !replaced && !s.Denies && !rules.muted[s.Reporter] && s.standsAt(p, rules.carried) {
+			if s.follows == 0 && !s.Denies && !rules.muted[s.Reporter] && s.standsAt(p, rules.carried) {
 				kind := kinds[s.Scene%len(kinds)]
 				t := want[kind]
 				if t.Reports++; ranked[rules.partOf(s.Report)] {

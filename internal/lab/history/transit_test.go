@@ -111,3 +111,26 @@ func TestAReportThatComesBackLosesAllThatHasFaded(t *testing.T) {
 		}
 	}
 }
+
+// In a window of 6, a has lost its disk, and has its first report back 4 epochs later. No rule ages it.
+func TestAReportThatHasCountedMayNotComeBackAtItsFullValue(t *testing.T) {
+	for _, hadCounted := range []bool{false, true} {
+		line := Line{Cloudlet: "a", Seq: 1, ID: "first"}
+		line.Origin.ID, line.Origin.Latest = "a:7:1", at(5)
+		report := &Report{Cloudlet: "a", ID: "first", Attempts: []Attempt{{Sent: at(5), Done: at(5), Status: 201, Producer: "a", Seq: 1}}}
+		r := &Record{Settings: Settings{EpochMs: 10_000, Window: 6}, Cloudlets: []string{"a"}, Reports: []*Report{report}, Lines: []Line{line}}
+		r.Forks = []Fork{{Cloudlet: "a", Log: 1, At: at(15)}}
+		counting := func(epoch int64) entry {
+			end := at(float64(10*epoch + 10))
+			ranking := &Ranking{Edition: Edition{firstEpoch + epoch, 1}, Complete: true, EndsAt: end, PublishedAt: end}
+			return entry{Ranking: ranking, step: Step{Producers: []Producer{{ID: "a", Cut: 1, Earlier: make([]uint64, 6)}}}}
+		}
+		j := &judge{Record: r, whole: r, ledger: []entry{counting(4)}}
+		if j.rebuildLogs(); hadCounted {
+			j.ledger = []entry{counting(0), counting(4)}
+		}
+		if j.checkTravels(); len(j.verdict.Violations) > 0 != hadCounted {
+			t.Errorf("if it had counted is %v: %v", hadCounted, j.verdict.Violations)
+		}
+	}
+}

@@ -138,6 +138,7 @@ func (j *judge) checkTravels() {
 		if slices.ContainsFunc(e.step.Carried, func(c Carried) bool { return e.Counts(c.CountedBy) }) {
 			j.verdict.Carried++
 		}
+		j.checkUnaged(e)
 		for _, c := range e.step.Carried {
 			if c.CountedBy == "" {
 				j.checkFaded(e, c)
@@ -201,6 +202,31 @@ func (j *judge) checkAgedEnough(e entry, c Carried, l Line) {
 			j.fail(Exact, "%v takes only %d epochs off the report %s, which is then worth more than %d", e.Edition, c.Aged, l.Origin.ID, most)
 		}
 	}
+}
+
+// checkUnaged holds the reports that have come back to a new disk, and that no rule ages, to the same bound. A partial ranking may have them in transit.
+func (j *judge) checkUnaged(e entry) {
+	for _, l := range j.Lines {
+		isRuled := func(c Carried) bool { return c.has(l.Origin.ID) && (c.Aged > 0 || c.CountedBy != l.Cloudlet) }
+		isHome := strings.HasPrefix(l.Origin.ID, l.Cloudlet+":") && !l.Origin.Latest.IsZero() && !l.isNote()
+		if e.Complete && isHome && !slices.ContainsFunc(e.step.Carried, isRuled) && j.hadCountedBeforeItsLoss(e, l) {
+			j.checkAgedEnough(e, Carried{}, l)
+		}
+	}
+}
+
+// hadCountedBeforeItsLoss reports whether a line is of a report that a ranking had counted in its cloudlet's first log, and that the only later log lacked.
+func (j *judge) hadCountedBeforeItsLoss(e entry, l Line) bool {
+	logs := j.logs[l.Cloudlet]
+	if len(logs) != 2 || logs[1].Clone || l.Seq <= logs[1].Shared || !e.EndsAt.After(logs[1].At) {
+		return false
+	}
+	r := logs[1].saved[l.Seq].Report
+	return r != nil && r.Log == 0 && r.Seq() > logs[1].Shared && slices.ContainsFunc(j.ledger, func(earlier entry) bool {
+		return earlier.PublishedAt.Before(logs[1].At) && slices.ContainsFunc(earlier.step.Producers, func(p Producer) bool {
+			return p.ID == l.Cloudlet && r.Seq() <= p.Cut && p.value(r.Seq()) > 0
+		})
+	})
 }
 
 // mayHaveCounted reports whether a ranking has counted a copy's carrier for it, or its first cloudlet while it was in that one's window.

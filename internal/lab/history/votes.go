@@ -17,6 +17,14 @@ type total struct {
 	members, closed []member
 }
 
+// newestAt returns the seq of a report's last version up to a producer's cut.
+func (s saved) newestAt(seq uint64, p Producer) uint64 {
+	if 0 < s.replacedBy && s.replacedBy <= p.Cut {
+		return s.replacedBy
+	}
+	return seq
+}
+
 // count adds one cloudlet's votes to the totals, which are by each event's first
 // scene. It returns false if a report in the window is unknown.
 //
@@ -37,14 +45,14 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	told, members := map[voter][]member{}, map[voter][]member{}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
-		if !known {
+		if !known || s.mayFollow {
 			return false
 		}
 		v := voter{scene: f.group(f.partOf(s.Report))[0], reporter: s.Reporter}
 		if s.Reporter == "" {
 			v.report = s.ID
 		}
-		if f.muted[s.Reporter] || !s.standsAt(p, f.carried) {
+		if f.muted[s.Reporter] || s.follows != 0 || !s.standsAt(p, f.carried) {
 			continue
 		}
 		stands, own := s.aged(p.value(seq), f.carried), denial{v, s.Scene}
@@ -52,8 +60,8 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		if denied[own] {
 			stands = 0
 		}
-		if replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut; !replaced && !s.Denies {
-			m := member{p.ID, seq, s.Report}
+		if !s.Denies {
+			m := member{p.ID, s.newestAt(seq, p), s.Report}
 			if told[v] = append(told[v], m); stands != 0 {
 				members[v] = append(members[v], m)
 			}
