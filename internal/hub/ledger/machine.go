@@ -321,7 +321,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.SetRules != nil:
 		return m.decideRules(*c.SetRules)
 	case c.AcceptLoss != nil:
-		return m.decideLoss(*c.AcceptLoss, c.LossFollows, m.isOfFormat6(c))
+		return m.decideLoss(*c.AcceptLoss, c.LossFollows, m.isOldAcceptance(c))
 	case c.Revoke != nil:
 		return m.decideRevocation(*c.Revoke)
 	case c.Reincarnate != nil:

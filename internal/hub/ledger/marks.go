@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -68,13 +69,23 @@ func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 	return marks
 }
 
-// decideLoss takes an acceptance for an old one if the cloudlet counts unharmed. The releases up to format 6 did not.
-func (m *memory) decideLoss(loss Loss, follows *int, isOfFormat6 bool) (effect, error) {
+// isOldAcceptance reports whether one may have been held up, as at a hub that was paused. That is so if no loss has shown since the last,
+// unless the cloudlet is away and its author says which losses they knew of. Each earlier release's command is judged as it was then.
+func (m *memory) isOldAcceptance(c command) bool {
+	id, latest := c.AcceptLoss.Cloudlet, cmp.Or(m.latest, &ranking.Ranking{})
+	if mark := m.marks[id]; mark.Forfeit || mark.Refused.Log != 0 || m.isOfFormat6(c) {
+		return false
+	}
+	isLost := slices.ContainsFunc(latest.Missing, func(gone ranking.Missing) bool { return gone.ID == id && gone.Reason == ranking.DataLost })
+	return slices.ContainsFunc(latest.Producers, func(p ranking.Producer) bool { return p.ID == id }) || !isLost && c.LossFollows == nil && c.Dialect > 0
+}
+
+func (m *memory) decideLoss(loss Loss, follows *int, isOld bool) (effect, error) {
 	if err := checkAuthor(loss.By); err != nil {
 		return effect{}, err
 	}
 	mark, ok := m.marks[loss.Cloudlet]
-	if !ok || mark.Accepted || m.countsUnharmed(loss.Cloudlet) && !isOfFormat6 {
+	if !ok || mark.Accepted || isOld {
 		for _, earlier := range slices.Backward(m.losses) {
 			if earlier.Cloudlet == loss.Cloudlet {
 				return effect{fact: fact{Loss: &earlier}, repeated: true}, nil
@@ -96,14 +107,6 @@ func (m *memory) decideLoss(loss Loss, follows *int, isOfFormat6 bool) (effect, 
 		e.state, e.checkpoint = m.state, loss.Step
 	}
 	return e, nil
-}
-
-// countsUnharmed reports whether the latest ranking counts a cloudlet, and no loss has shown since.
-// An acceptance that comes then is an old one, as from a hub that was paused.
-func (m *memory) countsUnharmed(id string) bool {
-	mark := m.marks[id]
-	return !mark.Forfeit && mark.Refused.Log == 0 && m.latest != nil &&
-		slices.ContainsFunc(m.latest.Producers, func(p ranking.Producer) bool { return p.ID == id })
 }
 
 // maxAuthorBytes is room for a name and a role.

@@ -44,6 +44,31 @@ func TestAnAcceptanceThatComesAgainSparesACloudletThatCountsAgain(t *testing.T) 
 	}
 }
 
+func TestAnAcceptanceThatComesAgainSparesACloudletThatIsOnlyAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		reason  ranking.Reason
+		follows *int
+		losses  int
+	}{
+		"held up":            {ranking.Unreachable, nil, 1},
+		"ahead of a new one": {ranking.Unreachable, new(1), 2},
+		"of a new one":       {ranking.DataLost, nil, 2},
+	} {
+		hubLedger, loss := lt.Open(t, t.TempDir()), ledger.Loss{Cloudlet: "p0", By: "ops"}
+		lt.Commit(t, hubLedger, lt.Next(hubLedger, 10))
+		must(hubLedger.AcceptLoss(loss))
+		lt.Commit(t, hubLedger, lt.Next(hubLedger, 11))
+		away := lt.Partial(lt.Next(hubLedger, 12), 1)
+		away.Ranking.Missing[0].ID, away.Ranking.Missing[0].Reason = "p0", c.reason
+		away.Ranking.Producers, away.Step.Producers, away.Marks = nil, nil, nil
+		lt.Commit(t, hubLedger, away)
+		loss.Follows = c.follows
+		if must(hubLedger.AcceptLoss(loss)); len(hubLedger.Losses()) != c.losses || hubLedger.Marks()["p0"].Accepted != (c.losses == 2) {
+			t.Errorf("%s: after %d losses, the mark is %+v", name, len(hubLedger.Losses()), hubLedger.Marks()["p0"])
+		}
+	}
+}
+
 func TestALossWithoutGapsStaysAcceptedThroughARestart(t *testing.T) {
 	dir := t.TempDir()
 	hubLedger := lt.Open(t, dir)

@@ -56,7 +56,7 @@
       summary: Give up a cloudlet's lost reports, so that it counts again
       x-role: admin
       parameters: *id
-      requestBody: {required: true, content: {application/json: {schema: {type: object, properties: {by: *by, note: *string, follows: {type: integer, description: "How many of this cloudlet's losses /v1/losses lists. A request that is held up until after another loss then gets 409."}}}}}}
+      requestBody: {required: true, content: {application/json: {schema: {type: object, properties: {by: *by, note: *string, follows: {type: integer, description: "How many of this cloudlet's losses /v1/losses lists. A request that is held up until after another loss then gets 409. Without it, a further loss is accepted only once it has shown."}}}}}}
       responses:
         "200": {description: The loss., content: {application/json: {schema: {$ref: "#/components/schemas/Loss"}}}}
         default: *error
