@@ -17,7 +17,7 @@
 | In the witness's reach | Every cloudlet would keep it for the whole fleet, in its memo. |
 | **In the trace** | Chosen. It costs about 40 bytes a cloudlet before packing, and nothing in a cluster's first operation. |
 
-**Checked.** SEEDS
+**Checked.** At e18de01c, new seeds 95006, 95101, 95179, 95251 and 95260 broke `clean` or `purged`. With only this fix, each keeps every promise. A fix changes a seed's course, so that shows little by itself. But in 95006 and 95101, whose logs were read, p000 had followed the drill and was away from the restore to its end.
 
 **Left.** There is no trace if all witnesses are lost too, or before the drill's first ranking. The copies then pass for real, which is the safe side.
 
