@@ -287,6 +287,9 @@ func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
 	from = now
 	for _, c := range list {
 		added, key := spanOf(c.At), keyOfCaller(c)
+		if c.Former {
+			added = span{c.At, c.At}
+		}
 		from = slices.MinFunc([]time.Time{from, added.from, cmp.Or(v.byKey[key].until, from)}, time.Time.Compare) // a span has no gap
 		v.byKey[key] = v.byKey[key].with(added)
 	}

@@ -7,8 +7,8 @@ import (
 	"crest/internal/model/operation"
 )
 
-// The hubs may learn only after a switch that a sender in a drill was no actor. A share then takes that sender's reports after all.
-// They are among its Kept, so no ranking changes.
+// The hubs may learn only after a switch that a sender in a drill was no actor, or that a closed call has a later word.
+// A share then takes that sender's reports after all. They are among its Kept, so no ranking changes.
 
 // fetch returns a division whose share of one operation has what some Fetches ask for, and the seqs of those that the hubs lack.
 func (s *Store) fetch(d division, into operation.ID, all []operation.Fetch, reader Reader) (_ division, lacked []uint64, _ error) {
@@ -26,7 +26,7 @@ func (s *Store) fetch(d division, into operation.ID, all []operation.Fetch, read
 		}
 		byDrill[f.From][f.Sender], taker.LastFetch = append(byDrill[f.From][f.Sender], f), max(taker.LastFetch, f.Number)
 	}
-	var found []uint64
+	var found, reopened []uint64
 	running := d.scopeOf(into)
 	for drill, bySender := range byDrill {
 		err := s.scanIn(d.scopeOf(drill), 0, s.Head(), func(saved Saved) error {
@@ -40,9 +40,11 @@ func (s *Store) fetch(d division, into operation.ID, all []operation.Fetch, read
 			key, isOfItsTime := call.KeyOf(r.Origin.ID), saved.Seq <= d.after(drill).Began || isLateCopy
 			switch {
 			case slices.ContainsFunc(fetches, func(f operation.Fetch) bool { return slices.Contains(f.Had, key) }):
-				found = append(found, saved.Seq)
+				if found = append(found, saved.Seq); len(fetches[0].Holders) > 0 {
+					reopened = append(reopened, saved.Seq)
+				}
 			case isShown, isOfItsTime && slices.ContainsFunc(fetches, func(f operation.Fetch) bool {
-				return !slices.Contains(f.Closed, key) && (!saved.Received.Before(f.Since) || reader.Sort(r) >= Plea)
+				return len(f.Holders) == 0 && !slices.Contains(f.Closed, key) && (!saved.Received.Before(f.Since) || reader.Sort(r) >= Plea)
 			}):
 				found, lacked = append(found, saved.Seq), append(lacked, saved.Seq)
 			}
@@ -52,7 +54,7 @@ func (s *Store) fetch(d division, into operation.ID, all []operation.Fetch, read
 			return d, nil, err
 		}
 	}
-	d.Shares = slices.Clone(d.Shares)
+	d.Shares, taker.Reopened = slices.Clone(d.Shares), taker.Reopened.with(reopened)
 	d.Shares[i] = taker.withFetched(found, lacked)
 	return d, lacked, nil
 }
@@ -70,14 +72,14 @@ func (s share) withFetched(all, lacked []uint64) share {
 	return s
 }
 
-// Fetched returns the reports that the running operation has taken from a drill, and those of them that the hubs did not have there.
+// Fetched returns the reports that the running operation has taken from an ended one, and those of them that the hubs did not have there.
 // A cursor says nothing of either.
 func (s *Store) Fetched() (all, lacked []uint64) {
 	now := s.scope()
 	return now.Fetched, now.Lacked
 }
 
-// WasQuoted reports whether the hubs have fetched the report with a seq from their own record of a drill.
+// WasQuoted reports whether the hubs have fetched the report with a seq from their own record of an ended operation.
 func (s *Store) WasQuoted(seq uint64) bool {
 	now := s.scope()
 	return now.Fetched.has(seq) && !now.Lacked.has(seq)

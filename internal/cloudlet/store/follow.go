@@ -29,9 +29,9 @@ func (s *Store) Follow(ctx context.Context, order operation.Order, reader Reader
 	if term.mode != Numbering { // It would wait for a cut, and the hubs take its calls only once it has answered.
 		return ErrPaused
 	}
-	if hubsHaveLostAFetch { // They order it again once they have the sender's word, so the row gets the ID that it had.
+	if hubsHaveLostAFetch { // They order it again once they have a denial, so the row gets the ID that it had. Any other word may not come by itself.
 		running := &now.Shares[len(now.Shares)-1]
-		running.Lacked, running.LastFetch = nil, 0
+		running.Lacked, running.LastFetch = running.Reopened, 0
 	}
 	now, lacked, err := s.fetch(now, was.Operations.Running().ID, order.Fetches, reader)
 	if err != nil {

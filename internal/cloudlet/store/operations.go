@@ -39,10 +39,12 @@ type share struct {
 	Words stretches `json:"words,omitempty"`
 	// Settled are reports that it has only for their votes, or for an answer. Their calls were closed.
 	Settled seqList `json:"settled,omitempty"`
-	// Fetched are those of the Kept that it has taken from a drill afterwards. The hubs never had the Lacked among them.
+	// Fetched are those of the Kept that it has taken after the switch. The hubs never had the Lacked among them.
 	Fetched   seqList `json:"fetched,omitempty"`
 	Lacked    seqList `json:"lacked,omitempty"`
 	LastFetch int64   `json:"last_fetch,omitempty"`
+	// Reopened are those of the Fetched that are of a real operation. Their senders' words have come after the switch.
+	Reopened seqList `json:"reopened,omitempty"`
 }
 
 func (s share) has(seq uint64) bool { return s.keeps(seq) || seq > s.Floor && !s.Counted.has(seq) }
@@ -147,7 +149,7 @@ func (d division) trimmed(keep uint64) division {
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
 		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
-		d.Shares[i].Words = s.Words.without(keep, math.MaxUint64)
+		d.Shares[i].Words, d.Shares[i].Reopened = s.Words.without(keep, math.MaxUint64), s.Reopened.through(keep)
 		d.Shares[i].Fetched, d.Shares[i].Lacked, d.Shares[i].Settled = s.Fetched.through(keep), s.Lacked.through(keep), s.Settled.through(keep)
 	}
 	return d

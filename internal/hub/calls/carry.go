@@ -29,7 +29,7 @@ type Choice struct {
 	OnlyDoubtful bool
 	// Counted gives, by cloudlet, the seq up to which rankings have counted every report. Later ones may go on for the sake of their votes.
 	Counted map[string]uint64
-	// UnheardSince gives, by cloudlet, the time from which it may lack the answers.
+	// UnheardSince gives, by cloudlet, the time from which it may lack the answers, and have words that the hubs lack.
 	UnheardSince map[string]time.Time
 }
 
@@ -215,7 +215,7 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 // Of those it lists the ones that their cloudlets may yet send. A sender who goes along has all their recent words sent again.
 func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 	u.Unsent = map[string]call.Stubs{}
-	all, goesAlong := c.past(), map[string]bool{}
+	all, goesAlong, formers := c.past(), map[string]bool{}, formerCallers{}
 	for messageKey := range c.taken {
 		goesAlong[c.message(messageKey).Sender()] = true
 	}
@@ -226,6 +226,9 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		}
 		isLeft := len(m.Marks) > 0 && !c.taken[m.Key]
 		all.note(m, isLeft && !choice.OnlyDoubtful && (c.isReal == nil || c.isReal(m.Producer, &m.Call)))
+		if c.isReal == nil && !goesAlong[m.Sender()] {
+			formers.note(m)
+		}
 		if !isLeft {
 			continue
 		}
@@ -241,7 +244,7 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 			}
 		}
 	}
-	u.ids.Past = all.encode()
+	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice.UnheardSince)
 	slices.Sort(u.Closed)
 }
 

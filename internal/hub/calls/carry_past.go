@@ -103,9 +103,6 @@ func (s *sorter) wasAnothersID(id string, m *message) bool {
 	return s.hasPast(idBit(id)) && !isFromADrill && !s.hasPast(closedBit(m.Origin))
 }
 
-// closedBefore is the Key of the decision that stands for all those of the ended operations.
-const closedBefore = 1
-
 // keepClosed closes a new message if it is a copy, carried by hand or by a node that was cut off, of what an ended operation has closed. It is not left out,
 // since its sender may have added words that the hubs lack. Those reopen its row, as they would have then.
 func (s *sorter) keepClosed(m *message) {
@@ -114,11 +111,13 @@ func (s *sorter) keepClosed(m *message) {
 	if m.Producer == m.Home() && !m.Quoted || len(origins) <= m.More || slices.ContainsFunc(origins, isNew) {
 		return
 	}
-	if s.get(key(decisionsTable, closedBefore)) == nil {
+	// One decision stands for all those of the ended operations. It is as late as they can be, since a word that comes hours after a closing gets no row.
+	closing := max(milliOf(s.head.Restored), 1)
+	if s.get(key(decisionsTable, closing)) == nil {
 		act := access.Act{By: "crest", Note: "It was closed in an earlier operation.", At: s.head.Restored}
-		s.putJSON(key(decisionsTable, closedBefore), storedDecision{authored: authored{Act: act}})
+		s.putJSON(key(decisionsTable, closing), storedDecision{authored: authored{Act: act}})
 	}
 	for as := range call.Mentioned + 1 {
-		m.Note(scene.Mark{Stamp: scene.Stamp{Order: 1, Key: closedBefore}, As: as, State: call.Closed})
+		m.Note(scene.Mark{Stamp: scene.Stamp{Order: closing, Key: closing}, As: as, State: call.Closed})
 	}
 }

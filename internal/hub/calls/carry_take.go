@@ -24,6 +24,7 @@ func (s *sorter) takeCarried(carried *call.Carried) {
 		s.store(key(ceilingsTable, hashOf("ids", cloudlet)), func(c coder) { numbers(c, &ceiling) })
 	}
 	s.takePast(carried.Past)
+	s.takeFormers(carried.Callers)
 	for _, cloudlet := range slices.Sorted(maps.Keys(carried.Answers)) {
 		for _, answer := range carried.Answers[cloudlet] {
 			s.listReply(cloudlet, call.Answers, answer)

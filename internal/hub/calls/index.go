@@ -26,7 +26,8 @@ const (
 	callersTable   = 'r' // a log by mark: a sender who has called
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
 	writersTable   = 'R' // mark, entry: the names that it has
-	denialsTable   = 'd' // a message's key: nothing, if it denies a drill and no entry has yet recalled its sender's from there
+	recallsTable   = 'd' // a message's key: nothing, if it needs its sender's from an ended operation, and no entry has yet recalled those
+	formersTable   = 'B' // sender, switch: a formerCaller
 	pastTable      = 'E' // a word: its bits of what earlier operations have left behind
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 

@@ -18,8 +18,8 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 		return err
 	}
 	t.follow((*call.Standing)(plain.Standing), (*call.Names)(plain.Names), func(news *call.News) {
-		isDoubt := func(c call.Caller) bool { return c.Doubt } // An earlier release would take it for a caller.
-		news.Found, news.Late = slices.DeleteFunc(news.Found, isDoubt), slices.DeleteFunc(news.Late, isDoubt)
+		isNoCaller := func(c call.Caller) bool { return c.Doubt || c.Former } // An earlier release would take it for one.
+		news.Found, news.Late = slices.DeleteFunc(news.Found, isNoCaller), slices.DeleteFunc(news.Late, isNoCaller)
 		stream.Note(lifeline.Pack((*lifeline.News)(news)))
 	})
 	if plain.NoBatch {

@@ -33,11 +33,11 @@ func TestALateDenialRecallsOnlyItsSendersMessagesAndOnlyOnce(t *testing.T) {
 			word.Key, word.DeniesDrill = call.KeyOf(word.Origin), true
 			delivered := &call.Entry{Format: call.Format, Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{word}, Through: call.Mark{Seq: 1}}}}}
 			storm.take(delivered)
-			denials := storm.denials()
+			denials := storm.recalls()
 			if len(denials) != 1 {
 				t.Fatalf("the denials are %+v", denials)
 			}
-			recalled := &call.Entry{Format: call.Format, Recalls: []uint64{word.Key}, Quotes: drill.leftBehind(denials[0]).Quotes}
+			recalled := &call.Entry{Format: call.Format, Recalls: []uint64{word.Key}, Quotes: drill.leftBehind(denials[0], true).Quotes}
 			for range 2 {
 				storm.take(recalled)
 				storm.take(delivered)
@@ -47,8 +47,8 @@ func TestALateDenialRecallsOnlyItsSendersMessagesAndOnlyOnce(t *testing.T) {
 						houses = append(houses, row.Name)
 					}
 				}
-				if !slices.Equal(houses, c.want) || storm.denials() != nil {
-					t.Errorf("the storm has %+v, and the denials %+v", storm.asRead(), storm.denials())
+				if !slices.Equal(houses, c.want) || storm.recalls() != nil {
+					t.Errorf("the storm has %+v, and the denials %+v", storm.asRead(), storm.recalls())
 				}
 			}
 		})

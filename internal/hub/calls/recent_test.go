@@ -110,7 +110,7 @@ func TestNewCallsDoNotWaitForAnIndexThatIsDerivedAgain(t *testing.T) {
 	if refusal := d.Decide(ctx, call.Decision{ID: "C-p1-5", State: call.Closed, By: "ops"}, noon); !errors.Is(err, ErrBehind) || !errors.Is(refusal, ErrBehind) {
 		t.Errorf("an earlier row gave %v, and a decision %v", err, refusal)
 	}
-	_, whole, err := d.Denials() // The earlier calls may have some, and a leader that was told of none would not look again.
+	_, whole, err := d.Recalls() // The earlier calls may have some, and a leader that was told of none would not look again.
 	if !errors.Is(err, ErrBehind) {
 		t.Errorf("the denials of the recent calls pass for all: %v", err)
 	}

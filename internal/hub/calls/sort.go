@@ -64,7 +64,7 @@ func (s *sorter) take(e *call.Entry) {
 		s.noteTexted(answer)
 	}
 	for _, messageKey := range e.Recalls {
-		s.put(key(denialsTable, messageKey), nil)
+		s.put(key(recallsTable, messageKey), nil)
 	}
 	for _, q := range e.Quotes {
 		addQuote(q)
@@ -145,11 +145,12 @@ func (s *sorter) changed(messageKey uint64) {
 func (s *sorter) add(reading *scene.Message) {
 	m := s.message(reading.Key)
 	if reading.DeniesDrill && !m.DeniesDrill {
-		s.put(key(denialsTable, reading.Key), []byte{1})
+		s.put(key(recallsTable, reading.Key), []byte{1})
 	}
 	if !m.hasCome() {
 		s.keep(reading)
 		s.keepClosed(m)
+		s.meetFormer(m)
 	} else if best, differs := m.With(reading); differs {
 		s.keep(best)
 	} else if m.noteCarrier(reading) {

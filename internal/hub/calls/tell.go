@@ -218,7 +218,7 @@ func (f *follower) turn(x index, now time.Time) {
 		f.match(c)
 	}
 	f.bits = f.callers.bits(now, at.Counts.Open+at.Counts.Acknowledged)
-	f.takePosted(x, now)
+	f.takePosted(x, now, at.Restored)
 	f.askForWanted(x)
 	if f.mustSearch && !now.Before(f.searchAt) {
 		f.search(x, &at, now)
@@ -233,7 +233,7 @@ func (f *follower) turn(x index, now time.Time) {
 	}
 }
 
-func (f *follower) takePosted(x index, now time.Time) {
+func (f *follower) takePosted(x index, now, switched time.Time) {
 	f.mu.Lock()
 	posted := f.posted
 	f.mu.Unlock()
@@ -242,7 +242,7 @@ func (f *follower) takePosted(x index, now time.Time) {
 			f.tellers[t.cloudlet], t.linked, f.mustSearch, f.unasked[t.cloudlet] = t, f.seen, true, true
 		}
 		if o.at = now; o.Names != nil {
-			f.lookUp(x, o)
+			f.lookUp(x, o, switched)
 			f.watch(o)
 		}
 		f.mu.Lock()
@@ -262,11 +262,15 @@ func (f *follower) search(x index, at *head, now time.Time) {
 	}
 }
 
-func (f *follower) lookUp(x index, o *offer) {
+// lookUp takes a time that no switch of operations has followed.
+func (f *follower) lookUp(x index, o *offer, switched time.Time) {
 	t := o.from
 	for _, writer := range o.Writers {
 		if f.callers.mayHave(writer, o.Bits) {
 			t.news.Found = append(t.news.Found, x.callersNamed(writer, o.Bits, o.Since, o.at)...)
+		}
+		if o.Since.Before(switched) {
+			t.news.Found = append(t.news.Found, x.formersNamed(writer, o.Bits, o.Since, t.cloudlet)...)
 		}
 	}
 	if t.spares += len(o.Writers) * (o.Bits - f.bits); o.Bits+1 < f.bits { // Names that are too short draw needless news.

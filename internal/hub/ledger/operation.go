@@ -83,7 +83,7 @@ type formerRules struct {
 	Places []rules.Ruling `json:"places,omitempty"`
 }
 
-// operationsFact records a purge, a fetch from a drill, or how far some nodes have come.
+// operationsFact records a purge, a fetch, or how far some nodes have come.
 type operationsFact struct {
 	Purged   operation.List                `json:"purged,omitempty"`
 	Progress map[string]operation.Progress `json:"progress,omitempty"`
@@ -196,7 +196,7 @@ func (l *Ledger) FetchesFor(cloudlet string) []operation.Fetch {
 func (o operationMemory) fetchesFor(cloudlet string) (owed []operation.Fetch) {
 	progress := o.progress[operation.CloudletNode(cloudlet)]
 	for _, f := range o.fetches {
-		if progress.Lacks(f) {
+		if progress.Lacks(f) && (len(f.Holders) == 0 || slices.Contains(f.Holders, cloudlet)) {
 			owed = append(owed, f)
 		}
 	}
@@ -206,7 +206,7 @@ func (o operationMemory) fetchesFor(cloudlet string) (owed []operation.Fetch) {
 // Fetches returns all that have been ordered.
 func (l *Ledger) Fetches() []operation.Fetch { return l.view().operations.fetches }
 
-// Fetch has the cloudlets take a sender's reports from a drill into the running operation. Asking again changes nothing.
+// Fetch has the cloudlets take a sender's reports from an ended operation into the running operation. Asking again changes nothing.
 func (l *Ledger) Fetch(f operation.Fetch, at time.Time) error {
 	f.Number = at.UnixMilli()
 	_, err := l.submit(command{Operations: &operationsFact{Fetch: &f}})

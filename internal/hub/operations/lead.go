@@ -133,7 +133,7 @@ func (l *Lead) ask(v *visit, follows func()) {
 				follows()
 				follows = nil
 			}
-			list, hasFetched := l.ledger.Operations(), !slices.ContainsFunc(l.ledger.Fetches(), reply.Lacks)
+			list, hasFetched := l.ledger.Operations(), !slices.ContainsFunc(l.ledger.FetchesFor(cloudlet), reply.Lacks)
 			if hasFetched && reply.Covers(list) && (reply.Mirror == nil || reply.Mirror.Covers(list)) {
 				return
 			}

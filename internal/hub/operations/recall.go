@@ -17,25 +17,25 @@ import (
 
 // Someone pleads at p1 in a drill, and their "this is not a drill" waits at p2 until the drill has ended. The switch has then taken them
 // for an actor. So the leader looks up each such sender in the ended drill, adds their messages to the running operation,
-// and has each cloudlet do the same with its own.
+// and has each cloudlet do the same with its own. A word that has waited across a switch brings its sender's closed call back likewise.
 
 const (
 	// recallDir is like openDir.
 	recallDir = "recall"
-	// Two looks for denials are recallGap apart, and recallPause after a failure.
+	// Two looks for such messages are recallGap apart, and recallPause after a failure.
 	recallGap, recallPause = time.Second, 10 * time.Second
 )
 
 // Recall is the leader's, until ctx ends.
 func (s *Service) Recall(ctx context.Context) {
-	for slices.ContainsFunc(s.Ledger.Operations(), s.canRecallFrom) {
-		denials, changed, err := s.Calls.Denials()
+	for s.Ledger.Operation().ID != 0 {
+		recalls, changed, err := s.Calls.Recalls()
 		if err == nil {
-			err = s.recall(ctx, denials)
+			err = s.recall(ctx, recalls)
 		}
 		pause := recallGap
 		if err != nil && !errors.Is(err, calls.ErrBehind) && ctx.Err() == nil {
-			slog.Warn("cannot yet fetch a real caller's messages from the drill that has ended", "error", err)
+			slog.Warn("cannot yet fetch a real caller's messages from an operation that has ended", "error", err)
 			pause = recallPause
 		}
 		if !sleep.For(ctx, pause) {
@@ -51,59 +51,63 @@ func (s *Service) Recall(ctx context.Context) {
 	}
 }
 
-func (s *Service) canRecallFrom(o operation.Operation) bool {
-	return o.Drill && o.ID < s.Ledger.Operation().ID
+func (s *Service) hasEnded(o operation.Operation) bool { return o.ID < s.Ledger.Operation().ID }
+
+// sourcesOf returns the operations from which a sender's messages are fetched. A cloudlet may still have some of one that is purged.
+func (s *Service) sourcesOf(r calls.Recall) (all []operation.Operation) {
+	list := s.Ledger.Operations()
+	if r.DeniesDrill {
+		all = list.DrillsAt(r.Received)
+	}
+	for _, next := range r.ClosedBy {
+		if i, found := list.Index(next); found && i > 0 {
+			all = append(all, list[i-1])
+		}
+	}
+	return slices.DeleteFunc(all, func(o operation.Operation) bool { return !s.hasEnded(o) })
 }
 
-// drillsOf returns those from which a denial fetches its sender's messages. A cloudlet may still have some of one that is purged.
-func (s *Service) drillsOf(d calls.Denial) []operation.Operation {
-	return slices.DeleteFunc(s.Ledger.Operations().DrillsAt(d.Received), func(o operation.Operation) bool { return !s.canRecallFrom(o) })
-}
-
-// awaitRecall returns once no denial that the hubs have needs a drill any more.
-func (s *Service) awaitRecall(ctx context.Context, drill operation.Operation) error {
+// awaitRecall returns once no message that the hubs have needs an operation any more.
+func (s *Service) awaitRecall(ctx context.Context, ended operation.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
-	needsIt := func(d calls.Denial) bool {
-		return slices.ContainsFunc(s.drillsOf(d), func(o operation.Operation) bool { return o.ID == drill.ID })
+	needsIt := func(r calls.Recall) bool {
+		return slices.ContainsFunc(s.sourcesOf(r), func(o operation.Operation) bool { return o.ID == ended.ID })
 	}
-	for s.canRecallFrom(drill) && !drill.IsPurged() {
+	for {
 		failure := s.Calls.CatchUp(ctx, calls.Patience)
-		if denials, _, err := s.Calls.Denials(); errors.Join(err, failure) == nil && !slices.ContainsFunc(denials, needsIt) {
-			break
+		if recalls, _, err := s.Calls.Recalls(); errors.Join(err, failure) == nil && !slices.ContainsFunc(recalls, needsIt) {
+			return nil
 		}
 		if !sleep.For(ctx, firstPause) {
-			return fmt.Errorf("%w: the hubs are still looking for real callers in that drill; try again in a minute", ledger.ErrUnavailable)
+			return fmt.Errorf("%w: the hubs are still looking for real callers in that operation; try again in a minute", ledger.ErrUnavailable)
 		}
 	}
-	return nil
 }
 
-// recall commits one entry for each denial of an ended drill. One that is committed twice changes nothing.
-func (s *Service) recall(ctx context.Context, denials []calls.Denial) error {
+// recall commits one entry for each message that needs an ended operation. One that is committed twice changes nothing.
+func (s *Service) recall(ctx context.Context, recalls []calls.Recall) error {
 	open := map[operation.ID]*reopened{}
 	defer func() {
-		for _, drill := range open {
-			drill.release()
+		for _, ended := range open {
+			ended.release()
 		}
 	}()
-	for _, d := range denials {
-		drills := s.drillsOf(d)
-		if len(drills) == 0 {
+	for _, r := range recalls {
+		sources := s.sourcesOf(r)
+		if len(sources) == 0 {
 			continue
 		}
-		e := &call.Entry{Recalls: []uint64{d.Key}}
-		for _, drill := range drills {
-			left, err := s.leftIn(ctx, drill.ID, open, d)
+		e := &call.Entry{Recalls: []uint64{r.Key}}
+		for _, ended := range sources {
+			left, err := s.leftIn(ctx, ended, open, r)
 			if err != nil && !errors.Is(err, ledger.ErrNoRecord) {
 				return err
 			}
-			fetch := operation.Fetch{From: drill.ID, Sender: d.Sender, Since: d.Received.Add(-call.FollowFor).UTC(), Closed: left.Closed}
-			for _, q := range left.Quotes {
-				fetch.Had = append(fetch.Had, call.KeyOf(q.Origin))
-			}
-			if err := s.Ledger.Fetch(fetch, s.Clock.Now()); err != nil {
-				return err
+			if ended.Drill || len(left.Quotes) > 0 {
+				if err := s.Ledger.Fetch(fetchOf(ended, r, left), s.Clock.Now()); err != nil {
+					return err
+				}
 			}
 			e.Quotes = append(e.Quotes, left.Quotes...)
 		}
@@ -115,18 +119,28 @@ func (s *Service) recall(ctx context.Context, denials []calls.Denial) error {
 	return nil
 }
 
-// leftIn adds the drill to those that are open, and waits until its calls are sorted.
-func (s *Service) leftIn(ctx context.Context, drill operation.ID, open map[operation.ID]*reopened, d calls.Denial) (calls.Left, error) {
-	if open[drill] == nil {
-		o, err := s.openCalls(drill, recallDir)
+func fetchOf(ended operation.Operation, r calls.Recall, left calls.Left) operation.Fetch {
+	fetch := operation.Fetch{From: ended.ID, Sender: r.Sender, Since: r.Received.Add(-call.FollowFor).UTC(), Closed: left.Closed}
+	for _, q := range left.Quotes {
+		if fetch.Had = append(fetch.Had, call.KeyOf(q.Origin)); !ended.Drill && !slices.Contains(fetch.Holders, q.Producer) {
+			fetch.Holders = append(fetch.Holders, q.Producer)
+		}
+	}
+	return fetch
+}
+
+// leftIn adds the operation to those that are open, and waits until its calls are sorted.
+func (s *Service) leftIn(ctx context.Context, ended operation.Operation, open map[operation.ID]*reopened, r calls.Recall) (calls.Left, error) {
+	if open[ended.ID] == nil {
+		o, err := s.openCalls(ended.ID, recallDir)
 		if err != nil {
 			return calls.Left{}, err
 		}
-		open[drill] = o
+		open[ended.ID] = o
 	}
 	for {
-		left, err := open[drill].register.LeftBehind(ctx, d)
-		if now, _ := s.Ledger.Operations().Index(drill); s.Ledger.Operations()[now].IsPurged() {
+		left, err := open[ended.ID].register.LeftBehind(ctx, r, ended.Drill)
+		if now, _ := s.Ledger.Operations().Index(ended.ID); s.Ledger.Operations()[now].IsPurged() {
 			return calls.Left{}, nil
 		}
 		if !errors.Is(err, calls.ErrBehind) || !sleep.For(ctx, firstPause) {

@@ -49,7 +49,7 @@ func FuzzMessages(f *testing.F) {
 	batch.Stubs = Stubs{{Origin: ofBoot(5).Origin, Sender: 3, Corrects: 4, PleaChance: 9}, {Origin: ofBoot(5).Origin, Lost: true}}
 	cursor.Advance(batch)
 	frame := &Frame{&Standing{7, cursor.OldBefore}, batch, &Names{[]Writer{0, 9, 1<<20 - 1}, 20, cursor.OldBefore.Truncate(time.Minute)}, true}
-	news := &News{1, []Caller{{2, time.Unix(3, 0), false}}, []Caller{{4, time.Unix(5, 0), true}}, 6, 7, 20, []report.OriginID{ofBoot(2).Origin}}
+	news := &News{1, []Caller{{2, time.Unix(3, 0), false, true}}, []Caller{{4, time.Unix(5, 0), true, false}}, 6, 7, 20, []report.OriginID{ofBoot(2).Origin}}
 	if got, err := DecodeNews(news.Encode()); err != nil || !reflect.DeepEqual(got, news) {
 		f.Fatalf("got %+v (%v)", got, err)
 	}

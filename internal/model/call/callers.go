@@ -32,7 +32,12 @@ type Caller struct {
 	At     time.Time
 	// Doubt means that it has only written what may be a plea.
 	Doubt bool `json:",omitempty"`
+	// Former means that its calls are in an ended operation. Two such give the first and the last time at which a report goes with those.
+	Former bool `json:",omitempty"`
 }
+
+// formerBit lies above any SenderKey, and so costs other callers no byte.
+const formerBit = keyBits + 1
 
 // Standing is what a cloudlet has from earlier links.
 type Standing struct {
@@ -86,7 +91,7 @@ func WriteCallers(w *wire.Writer, list []Caller) {
 	var last int64
 	w.Len(len(list))
 	for _, caller := range list {
-		w.Uint(caller.Sender<<1 | bitsOf(caller.Doubt))
+		w.Uint(bitsOf(caller.Former)<<formerBit | caller.Sender<<1 | bitsOf(caller.Doubt))
 		w.Int(caller.At.Unix() - last)
 		last = caller.At.Unix()
 	}
@@ -98,7 +103,7 @@ func ReadCallers(r *wire.Reader) (list []Caller) {
 	for range r.Len() {
 		sender := r.Uint()
 		last += r.Int()
-		list = append(list, Caller{sender >> 1, time.Unix(last, 0), sender&1 == 1})
+		list = append(list, Caller{sender &^ (1 << formerBit) >> 1, time.Unix(last, 0), sender&1 == 1, sender>>formerBit&1 == 1})
 	}
 	return list
 }

@@ -15,6 +15,8 @@ type Carried struct {
 	Ceilings map[string]uint64 `json:"ceilings,omitempty"`
 	// Past has the IDs and the closed messages of all the ended operations, as package hub/calls packs them.
 	Past []byte `json:"past,omitempty"`
+	// Callers has those whose closed calls stay behind, and whose words may still wait at a cloudlet. It is packed like the Past.
+	Callers []byte `json:"callers,omitempty"`
 	// Answers, by cloudlet, are those on rows that stay behind, which may not have reached their callers yet.
 	Answers map[string][]Reply `json:"answers,omitempty"`
 }

@@ -46,7 +46,7 @@ type Entry struct {
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Quotes are messages that a hub took while it was in a minority.
 	Quotes []*Quote `json:"quotes,omitempty"`
-	// Recalls has the keys of some messages that deny a drill which has ended. The Quotes are then what their senders had left in it.
+	// Recalls has the keys of some messages that deny a drill which has ended, or follow a call that stayed behind. The Quotes are then what their senders had left there.
 	Recalls []uint64 `json:"recalls,omitempty"`
 	// Carried is only in the first entries of an operation.
 	Carried *Carried `json:"carried,omitempty"`

@@ -18,7 +18,7 @@ type Order struct {
 	LastFetch int64   `json:"last_fetch,omitempty"`
 }
 
-// Fetch takes one sender's reports from an ended drill into a later operation, since they have said that it is no drill.
+// Fetch takes one sender's reports from an ended operation into a later one, since they have said that it is no drill, or have followed up a closed call.
 type Fetch struct {
 	// Number rises, also across a restore.
 	Number int64 `json:"number"`
@@ -30,6 +30,8 @@ type Fetch struct {
 	// Had has the keys of the origins that the hubs have fetched from their own record, and Closed of those that stay in the drill.
 	Had    []uint64 `json:"had,omitempty"`
 	Closed []uint64 `json:"closed,omitempty"`
+	// Holders, after a real operation, names the only cloudlets that it is for. They take just what the hubs Had.
+	Holders []string `json:"holders,omitempty"`
 }
 
 // HadSent reports whether a call of the order's cloudlet had reached the hubs in an operation that has ended. It was then carried over, or closed.

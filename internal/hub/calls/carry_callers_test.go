@@ -1,0 +1,77 @@
+package calls
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+// switchedAt is switched, with the time that the ledger gives a journal's first entries.
+func (x *draftIndex) switchedAt(db store, at time.Time) *draftIndex {
+	next := newDraftIndex(db)
+	for _, e := range x.unfinished(Choice{UnheardSince: map[string]time.Time{"p2": noon}}).Journal(at) {
+		stored := &call.Entry{Format: call.Format, Restored: at}
+		must(json.Unmarshal(check(json.Marshal(e)), stored))
+		next.take(stored)
+	}
+	return next
+}
+
+func deliveryOf(c call.Call, restored time.Time) *call.Entry {
+	batch := call.Batch{Calls: []call.Call{c}, Through: call.Mark{Seq: c.Seq}}
+	return &call.Entry{Format: call.Format, Restored: restored, Deliveries: []call.Delivery{{Producer: c.Origin.Producer, Batch: batch}}}
+}
+
+// isAskedFor reports whether a message's cloudlet would send it, once it has named its sender.
+func (x *draftIndex) isAskedFor(c *call.Call) bool {
+	told := x.formersNamed(call.WriterOf(call.SenderKey(c.Reporter), call.LeastBits), call.LeastBits, c.Received, c.Origin.Producer)
+	return len(told) == 2 && !c.Received.Before(told[0].At) && c.Received.Before(told[1].At)
+}
+
+func openHouses(x *draftIndex) (houses []string) {
+	for row := range maps.Values(x.asRead()) {
+		houses = append(houses, row.Name)
+	}
+	slices.Sort(houses)
+	return houses
+}
+
+func TestAWordThatWaitsAcrossSwitchesOpensWhatItWouldHaveOpened(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		ended, senders := newDraftIndex(db), []string{"ana", "ben"}
+		for i, sender := range senders {
+			ended.close(ended.plead(uint64(i+1), 1, sender, "#1 "+sender))
+		}
+		word := call.Call{Seq: 1, Origin: report.OriginID{Producer: "p2", Boot: 1, Counter: 1}, Text: "the gate code is 4417"}
+		word.Key, word.Reporter = call.KeyOf(word.Origin), rapid.SampledFrom(senders).Draw(t, "sender")
+		word.Says = rapid.SampledFrom([]call.Word{call.FollowUp, call.Danger}).Draw(t, "says")
+		word.Received = noon.Add(time.Duration(rapid.IntRange(0, 239).Draw(t, "minute")) * time.Minute)
+
+		next, switched := ended, word.Received
+		for range rapid.IntRange(1, 3).Draw(t, "switches") {
+			switched = switched.Add(2 * time.Hour)
+			next = next.switchedAt(db, switched)
+		}
+		had, later := ended.storedMessage(ended.rows()[0].First).Call, word
+		if later.Received = switched.Add(time.Minute); !next.isAskedFor(&word) || next.isAskedFor(&had) || next.isAskedFor(&later) {
+			t.Fatal("the hubs must ask for the word, and for nothing that they had or that came after the switch")
+		}
+		next.take(deliveryOf(word, switched))
+		for _, r := range next.recalls() {
+			next.take(&call.Entry{Format: call.Format, Restored: switched, Recalls: []uint64{r.Key}, Quotes: ended.leftBehind(r, false).Quotes})
+		}
+		ended.take(deliveryOf(word, time.Time{}))
+		if got, want := openHouses(next), openHouses(ended); !slices.Equal(got, want) || len(got) == 0 || next.recalls() != nil {
+			t.Fatalf("it opens %q, and without a switch %q", got, want)
+		}
+	})
+}
