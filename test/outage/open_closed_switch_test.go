@@ -3,6 +3,7 @@ package outage
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,9 +39,10 @@ func TestAClosedPossiblePleaStaysClosedAfterASwitch(t *testing.T) {
 	r.post(near, "application/json", []byte(`{"reporter": "dee", "text": "We are trapped at 90 Oak Avenue and my son is not breathing"}`))
 	r.wantText("/v1/calls", "90 Oak Avenue")
 	r.settled()
-	_, calls := r.request(http.MethodGet, "/v1/calls", "")
-	_, possible := r.request(http.MethodGet, "/v1/calls?kind=doubtful", "")
-	knownbug.Sometimes(t, "closed-possible-plea-reopens", errorIf(strings.Contains(string(calls)+string(possible), "16 Ash Street"), "her closed message is open"))
+	open := slices.Concat(get[callsPage](r, "/v1/calls").Calls, get[callsPage](r, "/v1/calls?kind=doubtful").Calls)
+	if len(open) != 1 || open[0].Name != "90 Oak Avenue" {
+		t.Errorf("not just her new call is open: %+v", open)
+	}
 }
 
 func TestAPleaOutlastsADrillsPurgeWhileItsDenialWaitsElsewhere(t *testing.T) {

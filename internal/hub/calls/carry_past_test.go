@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,5 +62,36 @@ func TestAClosedWordThatACutOffHubBringsAfterASwitchOpensNoRow(t *testing.T) {
 	next.take(&call.Entry{Format: call.Format, Quotes: []*call.Quote{call.QuoteOf("p2", word)}})
 	if open := next.asRead(); len(open) > 0 {
 		t.Fatalf("it opens %+v", open)
+	}
+}
+
+// A cloudlet sends a caller's recent words with her next plea, and a closed plea with a word that the hubs lack.
+func TestAClosedWordThatItsCloudletSendsAgainOpensNothingAndClosesNothing(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	wordAt := func(seq uint64, house string) call.Call {
+		c := call.Call{Seq: seq, Origin: report.OriginID{Producer: "p1", Boot: 1, Counter: seq}, Received: noon.Add(time.Duration(100+seq) * time.Second), Reporter: "ana"}
+		c.Key, c.Text, c.Says, c.House, c.Place = call.KeyOf(c.Origin), "I feel dizzy", call.FollowUp, house, house
+		return c
+	}
+	possible := wordAt(1, "#16 ash")
+	possible.PleaChance, possible.Kind = 50, call.DoubtfulKind
+	for name, c := range map[string]struct {
+		closed call.Call
+		pleas  [2]uint64
+	}{"a possible plea before a new call": {possible, [2]uint64{0, 2}}, "a word after a call that comes again": {wordAt(2, ""), [2]uint64{1, 1}}} {
+		x, switched := newDraftIndex(db), noon.Add(2*time.Hour)
+		if c.pleas[0] != 0 {
+			x.plead(c.pleas[0], 1, "ana", "#90 oak")
+		}
+		x.take(deliveryOf(c.closed, time.Time{}))
+		x.close(x.rows()[0])
+		next := x.switchedAt(db, switched)
+		plea := wordAt(c.pleas[1], "#90 oak")
+		plea.Says = call.Danger
+		next.take(deliveryOf(c.closed, switched))
+		if next.take(deliveryOf(plea, switched)); !slices.Equal(openHouses(next), []string{"#90 oak"}) {
+			t.Errorf("%s leaves %q open", name, openHouses(next))
+		}
 	}
 }
