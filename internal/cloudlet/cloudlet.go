@@ -153,7 +153,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { desk.Run(ctx); return nil })
 	group.Go(func() error { site.seekStandIn(ctx); return nil })
 	group.Go(func() error { lendForFloods(ctx, log); return nil })
-	group.Go(func() error { log.KeepErasing(ctx, carrier.WithPreviews{Store: log}.Drop); return nil })
+	group.Go(func() error { log.KeepErasing(ctx, health.eraseBesideTheLog); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
 	group.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"crest/internal/base/contain"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/alarm"
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/store"
@@ -42,7 +43,13 @@ func enterOperation(log *store.Store, settings rules.Settings) (operation.Operat
 		slog.Info("the cloudlet follows a new operation", "name", running.Title(), "drill", running.Drill)
 		keys := keysIn(log)
 		sieve := homeward.Leaving(was, list, settings).Sparing(func(key uint64) bool { return keys[key] })
-		if err := replies.KeepOnly(log.Dir(), func(id report.OriginID) bool { return keys[call.KeyOf(id)] }); err != nil {
+		goesOn := func(id report.OriginID) bool { return keys[call.KeyOf(id)] }
+		if i, known := list.Index(was); known && !list[i].Drill && !list[i].IsPurged() {
+			if err := replies.KeepEnded(log.Dir(), was, goesOn); err != nil {
+				slog.Error("cannot keep the answers on the calls that were closed, so their receipts no longer show them", "error", err)
+			}
+		}
+		if err := replies.KeepOnly(log.Dir(), goesOn); err != nil {
 			slog.Warn("cannot keep the replies to the calls that go on, so the hubs will send them again", "error", err)
 			if err := replies.Forget(log.Dir()); err != nil {
 				return err
@@ -158,6 +165,12 @@ func (h *health) stopAtNextOperation(ctx context.Context, began operation.List, 
 		case <-changed:
 		}
 	}
+}
+
+// eraseBesideTheLog deletes what else the cloudlet has of the purged operations.
+func (h *health) eraseBesideTheLog(photos []store.Digest) error {
+	list, _ := h.log.Operations()
+	return errors.Join(h.replies.ForgetEnded(list.Purged()), carrier.WithPreviews{Store: h.log}.Drop(photos))
 }
 
 func removeAll(dir string, names []string) (err error) {

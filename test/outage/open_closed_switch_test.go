@@ -23,7 +23,9 @@ func TestAnAnswerThatNobodyHasReadOutlastsASwitch(t *testing.T) {
 	r.awaitFollowing()
 	r.settled()
 	_, body := exchange(http.MethodGet, r.layout.Cloudlets[far].URL+"/v1/receipts/"+hers.Code, nil, nil)
-	knownbug.Sometimes(t, "unread-answer-dies-at-a-switch", errorIf(!strings.Contains(string(body), "Climb to the roof"), "her receipt lacks the answer"))
+	if !strings.Contains(string(body), "Climb to the roof") {
+		t.Errorf("her receipt lacks the answer: %s", body)
+	}
 }
 
 // It shows only if no ranking comes between the first message and the switch.

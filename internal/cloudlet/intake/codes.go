@@ -49,6 +49,9 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 	is := func(other string) bool { return hmac.Equal([]byte(code), []byte(other)) }
 	at := func(seq uint64) (store.Saved, error) {
 		saved, err := h.Store.Confirmed(seq)
+		if errors.Is(err, store.ErrNotFound) {
+			saved, err = h.ifAnswered(h.Store.Ended(seq))
+		}
 		if err == nil && !is(h.codeOf(given, saved.Report.Origin.ID)) && !is(h.earlierCodeOf(&saved)) {
 			return store.Saved{}, store.ErrNotFound
 		}

@@ -37,7 +37,7 @@ type Replies struct {
 // progressOf says how far the newest words of a report's family have come.
 func (h *handler) progressOf(saved *store.Saved) (p page.Progress, err error) {
 	versions := []store.Saved{*saved}
-	if saved.Seq != 0 {
+	if saved.Seq != 0 && !h.isEnded(saved) {
 		if versions, err = h.Store.Versions(*saved); err != nil {
 			return p, err
 		}
@@ -130,7 +130,11 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 	for i := range reports {
 		p, readErr := h.progressOf(&reports[i])
 		if err = errors.Join(err, readErr); p.MayGetAnAnswer() || f.code != "" && readErr == nil {
-			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p, Words: h.wordsToShow(&f, &reports[i]), Form: f.toCorrect(&reports[i].Report)})
+			checked := page.Checked{Seq: reports[i].Seq, Progress: p, Words: h.wordsToShow(&f, &reports[i])}
+			if !h.isEnded(&reports[i]) {
+				checked.Form = f.toCorrect(&reports[i].Report)
+			}
+			shown.Calls = append(shown.Calls, checked)
 		}
 	}
 	switch {
@@ -191,6 +195,11 @@ func (h *handler) reportsToCheck(r *http.Request, f *filled) (reports []store.Sa
 			} else if past.versions > 0 {
 				reports = append(reports, past.newest)
 			}
+			answered, err := h.answeredOfForm(reporter, id)
+			if err != nil {
+				return nil, err
+			}
+			reports = append(reports, answered...)
 		}
 	}
 	slices.SortFunc(reports, func(a, b store.Saved) int { return b.Report.Origin.ID.Compare(a.Report.Origin.ID) })

@@ -19,6 +19,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/dispatch"
+	"crest/internal/model/operation"
 	"crest/internal/model/report"
 )
 
@@ -60,6 +61,8 @@ type Box struct {
 	byOrigin      map[report.OriginID][]int
 	byKey, texted map[uint64]bool
 	changed       chan struct{}
+	// ended has only answers, which never change.
+	ended map[operation.ID]*Box
 }
 
 // originSet has a word for each 64 counters of a boot.
@@ -81,10 +84,16 @@ func (s originSet) add(ids []report.OriginID) {
 	}
 }
 
-// Open reads as much of the file in dir as it can.
+// Open reads as much of the files in dir as it can.
 func Open(dir string) *Box {
+	b := openFile(filepath.Join(dir, fileName))
+	b.ended = openEnded(dir)
+	return b
+}
+
+func openFile(path string) *Box {
 	b := &Box{
-		path: filepath.Join(dir, fileName), left: originSet{}, seen: originSet{},
+		path: path, left: originSet{}, seen: originSet{},
 		byOrigin: map[report.OriginID][]int{}, byKey: map[uint64]bool{}, texted: map[uint64]bool{}, changed: make(chan struct{}),
 	}
 	data, err := os.ReadFile(b.path)
@@ -209,16 +218,29 @@ func (b *Box) StatusOf(newest report.OriginID, versions []report.OriginID) Statu
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := Status{Left: b.left.has(newest), Seen: b.seen.has(newest)}
+	s.Answers = b.withAnswersTo(nil, versions)
+	for _, ended := range b.ended {
+		if s.Answers = ended.withAnswersTo(s.Answers, versions); ended.seen.has(newest) {
+			s.Left, s.Seen = true, true
+		}
+	}
+	slices.SortStableFunc(s.Answers, func(a, b Answer) int { return b.At.Compare(a.At) })
+	return s
+}
+
+// withAnswersTo adds those that a list lacks, the newest first.
+func (b *Box) withAnswersTo(answers []Answer, versions []report.OriginID) []Answer {
 	var places []int
 	for _, origin := range versions {
 		places = append(places, b.byOrigin[origin]...)
 	}
 	slices.Sort(places)
-	for _, i := range slices.Backward(slices.Compact(places)) {
-		s.Answers = append(s.Answers, b.answers[i])
+	for _, i := range slices.Backward(places) {
+		if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Key == b.answers[i].Key }) {
+			answers = append(answers, b.answers[i])
+		}
 	}
-	slices.SortStableFunc(s.Answers, func(a, b Answer) int { return b.At.Compare(a.At) })
-	return s
+	return answers
 }
 
 // AnswersAfter returns all but the first n that have come, the n for the next call, and a channel that is closed when there are more.

@@ -14,7 +14,7 @@ import (
 // KeepOnly leaves in the file in dir just what is known of the reports that go on to the next operation, so that no receipt takes anything back.
 // The hubs then send all that they have again.
 func KeepOnly(dir string, goesOn func(report.OriginID) bool) error {
-	b := Open(dir)
+	b := openFile(filepath.Join(dir, fileName))
 	told := b.seen.post(goesOn)
 	for _, answer := range b.answers {
 		answer.To = slices.DeleteFunc(answer.To, func(id report.OriginID) bool { return !goesOn(id) })
