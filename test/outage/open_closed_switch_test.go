@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/operation"
 )
 
@@ -57,13 +56,28 @@ func TestAPleaOutlastsADrillsPurgeWhileItsDenialWaitsElsewhere(t *testing.T) {
 	r.post(far, "application/json", []byte(`{"reporter": "ana", "text": "This is not a drill"}`))
 	r.without(far)
 	r.crest("operation", "start", "storm", "--wait", "0s")
-	r.crest("operation", "purge", "spring", "--wait", "0s")
-	r.until("the purge has reached all but her denial's cloudlet", func() bool {
-		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 1
-	})
+	r.refuses("someone at p2 may have said", "operation", "purge", "spring")
 	heal()
-	r.wantText("/v1/calls", "not a drill")
-	r.settled()
-	_, calls := r.request(http.MethodGet, "/v1/calls", "")
-	knownbug.Sometimes(t, "purge-outruns-a-denial", errorIf(!strings.Contains(string(calls), "30 Ash Street"), "her plea is in no row"))
+	r.until("the purge is taken", func() bool {
+		status, _ := r.request(http.MethodPost, "/v1/operations/spring/purge", `{"by": "Sector 4"}`)
+		return status == http.StatusOK
+	})
+	r.until("the purge has reached every node", func() bool {
+		return len(get[struct{ Operations []operation.Listed }](r, "/v1/operations").Operations[1].Unreached) == 0
+	})
+	r.wantText("/v1/calls", "30 Ash Street")
+}
+
+func TestADrillIsPurgedOnceACloudletThatIsGoneHasBeenRetired(t *testing.T) {
+	r := start(t, plan{})
+	r.crest("operation", "start", "spring", "--drill")
+	r.awaitFollowing()
+	cut(r, far)
+	r.crest("operation", "start", "storm", "--wait", "0s")
+	r.wantText("/v1/status", `"operation":"storm"`)
+	r.crest("retire", "p2")
+	r.until("the purge is taken", func() bool {
+		status, _ := r.request(http.MethodPost, "/v1/operations/spring/purge", `{"by": "Sector 4"}`)
+		return status == http.StatusOK
+	})
 }

@@ -66,7 +66,9 @@ func (s *state) hasPurged(entries []entry) bool {
 
 func (s *state) progress() operation.Progress {
 	running := s.scopeOf(s.Operations.Running().ID)
-	return operation.Progress{Running: s.Operations.Running().ID, Warning: running.Warning, Recalled: running.Recalled, LastFetch: running.LastFetch, Erased: s.Erased}
+	return operation.Progress{
+		Running: s.Operations.Running().ID, Warning: running.Warning, Recalled: running.Recalled, Denials: running.Denials, LastFetch: running.LastFetch, Erased: s.Erased,
+	}
 }
 
 // Progress says how far this disk has followed the operations.

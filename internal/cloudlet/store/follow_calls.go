@@ -65,6 +65,8 @@ type keeper struct {
 	// closed has the seqs of the handover's Closed, and recent is the last from before its CallsFrom.
 	closed []uint64
 	recent uint64
+	// denials are the next share's.
+	denials seqList
 	// callers are the senders whose words go on. unsent has all that the hubs may lack of each sender.
 	callers map[string]bool
 	unsent  map[string][]uint64
@@ -120,7 +122,7 @@ func (s *Store) keepCalls(ctx context.Context, ended scope, next *share, h opera
 	next.HasCalls = len(k.kept) > 0
 	maps.DeleteFunc(k.kept, func(seq uint64, _ bool) bool { return next.has(seq) || !ended.has(seq) })
 	next.Kept, next.Overlooked, next.Recalled = slices.Sorted(maps.Keys(k.kept)), slices.Sorted(maps.Keys(k.overlooked)), slices.Sorted(maps.Keys(k.recalled))
-	next.Sent = h.Sent
+	next.Sent, next.Denials = h.Sent, k.denials
 	return nil
 }
 
@@ -252,6 +254,9 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		if !hasSender {
 			return nil
 		}
+		if deniesDrill && k.makesACall(&saved) {
+			k.denials = append(k.denials, seq)
+		}
 		if k.kept[seq] {
 			k.callers[r.Reporter] = true
 		}
@@ -267,6 +272,17 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		}
 		return nil
 	})
+}
+
+// makesACall reports whether a denial is sure to be sent. A purge would wait for any other for ever.
+func (k *keeper) makesACall(denial *Saved) bool {
+	r := &denial.Report
+	if r.Corrects != 0 {
+		if before, err := k.Get(r.Corrects); err == nil && before.Report.SaysNoDrill() {
+			return false
+		}
+	}
+	return !r.Again && r.ReplacedBy.IsZero() && !r.Withdraws && k.ended.known.HeedsNoDrill(r.Origin.Latest)
 }
 
 // cutBefore returns a seq after which lies all that the log shows from a time on.

@@ -35,6 +35,8 @@ type share struct {
 	Overlooked seqList `json:"overlooked,omitempty"`
 	Recalled   seqList `json:"recalled,omitempty"`
 	Sent       uint64  `json:"sent,omitempty"`
+	// Denials are as in an operation.Progress.
+	Denials seqList `json:"denials,omitempty"`
 	// Words are an ended operation's recent reports. They stay there, but until that is purged one may still go to the hubs with its sender's call.
 	Words stretches `json:"words,omitempty"`
 	// Settled are reports that it has only for their votes, or for an answer. Their calls were closed.
@@ -149,7 +151,7 @@ func (d division) trimmed(keep uint64) division {
 		d.Shares[i].Began, d.Shares[i].Unwarned = min(s.Began, keep), min(s.Unwarned, keep)
 		d.Shares[i].Floor, d.Shares[i].Counted = min(s.Floor, keep), s.Counted.without(keep, math.MaxUint64)
 		d.Shares[i].Kept, d.Shares[i].Overlooked, d.Shares[i].Recalled = s.Kept.through(keep), s.Overlooked.through(keep), s.Recalled.through(keep)
-		d.Shares[i].Words, d.Shares[i].Reopened = s.Words.without(keep, math.MaxUint64), s.Reopened.through(keep)
+		d.Shares[i].Words, d.Shares[i].Reopened, d.Shares[i].Denials = s.Words.without(keep, math.MaxUint64), s.Reopened.through(keep), s.Denials.through(keep)
 		d.Shares[i].Fetched, d.Shares[i].Lacked, d.Shares[i].Settled = s.Fetched.through(keep), s.Lacked.through(keep), s.Settled.through(keep)
 	}
 	return d

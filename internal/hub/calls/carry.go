@@ -83,13 +83,24 @@ func (r *Register) RefusedAfter(ctx context.Context, entries uint64) (refused []
 	return refused, through, err
 }
 
-func (x index) unfinished(choice Choice) Unfinished {
-	at := x.storedHead()
-	u := Unfinished{Entries: at.Entries, Cursors: map[string]call.Cursor{}, Rows: at.Counts.Open + at.Counts.Acknowledged + at.Counts.Unread, faces: map[string]face{}}
+// Cursors say what each cloudlet has sent.
+func (r *Register) Cursors(ctx context.Context) (all map[string]call.Cursor, _ error) {
+	err := r.viewWhole(ctx, func(x index) error { all = x.cursors(); return nil })
+	return all, err
+}
+
+func (x index) cursors() map[string]call.Cursor {
+	all := map[string]call.Cursor{}
 	for stored := range x.scan(key(cursorsTable), nil, false) {
 		producer := string(stored.Key()[1:])
-		u.Cursors[producer] = *x.cursor(producer)
+		all[producer] = *x.cursor(producer)
 	}
+	return all
+}
+
+func (x index) unfinished(choice Choice) Unfinished {
+	at := x.storedHead()
+	u := Unfinished{Entries: at.Entries, Cursors: x.cursors(), Rows: at.Counts.Open + at.Counts.Acknowledged + at.Counts.Unread, faces: map[string]face{}}
 	u.Stubs, u.Wanted = x.openStubs()
 	c := newCargo(x, choice)
 	for _, load := range c.loads() {
@@ -208,7 +219,7 @@ func MayReadAgain(cursor call.Cursor) bool {
 // isSent reports whether its first cloudlet has sent a message from its log. A hub's desk, a site's decision
 // or a carrier may have brought it sooner, and a held one has no seq.
 func isSent(m *scene.Message, cursor call.Cursor) bool {
-	return m.Producer == m.Home() && m.Seq != 0 && (m.Seq <= cursor.Marks[0].Seq || slices.Contains(cursor.Done, m.Seq))
+	return m.Producer == m.Home() && m.Seq != 0 && cursor.Has(m.Seq)
 }
 
 // listLeftBehind notes what the next operation must know of the messages that are not taken: their IDs, and which of them are closed.

@@ -24,10 +24,17 @@ const (
 
 // Purge has an ended operation deleted everywhere. It is safe to repeat.
 func (s *Service) Purge(ctx context.Context, as *ledger.Ledger, o operation.Operation, by string) error {
+	var err error
 	if s.hasEnded(o) && !o.IsPurged() {
-		if err := s.awaitRecall(ctx, o); err != nil {
-			return err
+		if o.Drill {
+			err = s.awaitDenials(ctx, o)
 		}
+		if err == nil {
+			err = s.awaitRecall(ctx, o)
+		}
+	}
+	if err != nil {
+		return err
 	}
 	return as.Purge(o.ID, by, s.Clock.Now())
 }

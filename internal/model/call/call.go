@@ -297,6 +297,9 @@ const (
 	maxDone = 1000
 )
 
+// Has reports whether the cursor has passed a seq, or names it.
+func (c *Cursor) Has(seq uint64) bool { return seq <= c.Marks[0].Seq || slices.Contains(c.Done, seq) }
+
 // Advance takes in a committed batch.
 func (c *Cursor) Advance(b *Batch) {
 	for level := 1; level < markLevels; level++ {

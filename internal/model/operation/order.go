@@ -111,6 +111,8 @@ type Progress struct {
 	Warning
 	// Recalled has the seqs, rising, of the closed calls that it sends again, since their senders have written since.
 	Recalled []uint64 `json:"recalled,omitempty"`
+	// Denials has the seqs of the reports that say that a drill was none, and that the hubs lacked at the switch.
+	Denials []uint64 `json:"denials,omitempty"`
 	// LastFetch is the Number of the last that it has carried out in the running operation.
 	LastFetch int64 `json:"last_fetch,omitempty"`
 	// Erased are the purged operations of which it holds nothing.
@@ -133,7 +135,7 @@ func (p Progress) Lacks(f Fetch) bool {
 // Equal reports whether two say the same.
 func (p Progress) Equal(other Progress) bool {
 	return p.Running == other.Running && p.Unwarned == other.Unwarned && p.LastFetch == other.LastFetch && slices.Equal(p.Relapses, other.Relapses) &&
-		slices.Equal(p.Recalled, other.Recalled) && slices.Equal(p.Erased, other.Erased)
+		slices.Equal(p.Recalled, other.Recalled) && slices.Equal(p.Denials, other.Denials) && slices.Equal(p.Erased, other.Erased)
 }
 
 // Reply is a cloudlet's answer to an Order.
