@@ -9,8 +9,9 @@ import (
 
 func TestACloudletNamesTheDenialsThatAPurgeMustWaitFor(t *testing.T) {
 	s := logOf(t, "ana: this is not a drill", "actor: placed", "ben: this is not a drill", "ana: this is not a drill again")
-	next := soon(s)
-	order := operation.Order{List: operation.List{{Drill: true}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: {Sent: 1}}}
+	next, h := soon(s), operation.Handover{Sent: 1}
+	h.Hash, _ = s.Hash(0)
+	order := operation.Order{List: operation.List{{Drill: true}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: h}}
 	must(t, s.Follow(t.Context(), order, byFirstWord(true)))
 	if got := s.Progress().Denials; !slices.Equal(got, []uint64{3}) {
 		t.Errorf("it waits for %v, and not just for the one that is new to the hubs", got)
