@@ -45,3 +45,5 @@ A row of a file has no origin. Taking the old report back, hidden from the calls
 **A word that waits across a switch does not reopen its sender's closed call at another cloudlet.** The hubs would have to go on naming closed callers, and cloudlets would then send all that those write for three hours, each as a row without a call. Sending an away cloudlet the closed callers costs four bytes each before its first plea, or three epochs for 10,000 on the least budget. Neither was built. The likeliest design is untried too: a returning cloudlet lists the senders of its unheard words, and the leader quotes their closed calls, which arrive closed until a word reopens them. A word that is a plea by itself gets its row.
 
 An answer that a cloudlet holds counts as delivered, though its sender may not have read the receipt yet. It could stay until the purge, as recent words do. That is untried.
+
+Both were mended later: see [words across a switch](words-across-a-switch.md) and [the unread answer](bugs/bug-unread-answer-dies-at-a-switch.md).

@@ -75,7 +75,7 @@ func TestAClosedWordThatItsCloudletSendsAgainOpensNothingAndClosesNothing(t *tes
 		return c
 	}
 	possible := wordAt(1, "#16 ash")
-	possible.PleaChance, possible.Kind = 50, call.DoubtfulKind
+	possible.PleaChance, possible.Kind = call.MostPleaChance, call.DoubtfulKind
 	for name, c := range map[string]struct {
 		closed call.Call
 		pleas  [2]uint64

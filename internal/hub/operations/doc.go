@@ -30,6 +30,7 @@
 // who those senders are, and keeps what they have written there. Into another drill, the message that shows a sender to be real goes along even if it is closed. The
 // first rankings of an operation also count the real reports that the last had not ranked, copies that were carried by hand too.
 // If a sender's word that it is no drill comes only after the switch, the hubs and the cloudlets fetch their messages from the ended drill: see recall.go.
+// Its purge waits for such words. Any word from before a switch brings its sender's closed call back from a real operation in the same way.
 //
 // # Ended operations
 //
