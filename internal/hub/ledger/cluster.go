@@ -113,12 +113,31 @@ func (l *Ledger) ClockCorrection() *ClockCorrection {
 
 // ForwardStepsSince returns how far operators have put the fleet's clock forward, as far as a cloudlet that was last heard at some time may not know.
 func (l *Ledger) ForwardStepsSince(heard time.Time) (sum time.Duration) {
-	for c := l.view().cluster.clock; c != nil; c = c.before {
-		if !c.To.Before(heard) {
-			sum += max(c.To.Sub(c.At), 0)
+	for _, step := range new(l.view()).forwardSteps() {
+		if !step.To.Before(heard) {
+			sum += step.By
 		}
 	}
 	return sum
+}
+
+// forwardStep is a correction that put the fleet's clock forward. The clock stays so after a restore, so the Trace keeps these.
+type forwardStep struct {
+	To time.Time     `json:"to"`
+	By time.Duration `json:"by_ns"`
+}
+
+func (s forwardStep) key() string { return fmt.Sprint(s.To.UnixNano(), s.By) }
+
+// forwardSteps includes those that restores have lost.
+func (m *memory) forwardSteps() []forwardStep {
+	var own []forwardStep
+	for c := m.cluster.clock; c != nil; c = c.before {
+		if c.To.After(c.At) {
+			own = append(own, forwardStep{c.To, c.To.Sub(c.At)})
+		}
+	}
+	return union(own, m.tracedSteps, forwardStep.key)
 }
 
 func (l *Ledger) changeCluster(c clusterCommand) error {

@@ -16,11 +16,12 @@ type reincarnation struct {
 	At time.Time `json:"at"`
 	// Lost means that no operator has accepted the loss.
 	Lost bool `json:"lost,omitempty"`
-	// Trace is only in the command. Of it, the fact keeps the Events and Rankings that were lost, and the Warnings.
-	Trace    *Trace          `json:"trace,omitempty"`
-	Events   step.Remembered `json:"events,omitzero"`
-	Rankings []Published     `json:"rankings,omitempty"`
-	Warnings warnings        `json:"warnings,omitempty"`
+	// Trace is only in the command. Of it, the fact keeps the Events and Rankings that were lost, the Warnings and the ClockSteps.
+	Trace      *Trace          `json:"trace,omitempty"`
+	Events     step.Remembered `json:"events,omitzero"`
+	Rankings   []Published     `json:"rankings,omitempty"`
+	Warnings   warnings        `json:"warnings,omitempty"`
+	ClockSteps []forwardStep   `json:"clock_steps,omitempty"`
 	// SitesFrom is the first epoch of the sites that the Members bring back.
 	SitesFrom int64 `json:"sites_from,omitempty"`
 }
@@ -71,7 +72,7 @@ func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
 	if c.Trace != nil {
-		f.Warnings = c.Trace.Warnings
+		f.Warnings, f.ClockSteps = c.Trace.Warnings, c.Trace.ClockSteps
 	}
 	if isOfALaterOperation := f.Operations.Running().ID != m.operations.held; c.Trace != nil && isOfALaterOperation {
 		e.marks = m.marksAfter(c.Trace) // Its events must not stay in this one's record.
@@ -98,6 +99,7 @@ func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.rebornAt, m.remembered = f.At, m.remembered.Join(f.Events)
 	m.decisions.count, m.rebornAfter = f.Decisions, f.Facts
 	m.operations.list, m.operations.regained = m.operations.list.Join(f.Operations), m.operations.regained.with(f.Warnings)
+	m.tracedSteps = union(m.tracedSteps, f.ClockSteps, forwardStep.key)
 	m.hiddenShots = union(m.hiddenShots, f.HiddenShots, shotKey)
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, p := range f.Rankings {

@@ -212,7 +212,9 @@ type memory struct {
 	rebornAfter uint64
 	// remembered is what that step must also say.
 	remembered step.Remembered
-	lostLatest []lostRanking
+	// tracedSteps are from the traces of restores.
+	tracedSteps []forwardStep
+	lostLatest  []lostRanking
 
 	provisional provisionalMemory
 	summary     summaryMemory

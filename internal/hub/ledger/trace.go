@@ -21,6 +21,8 @@ type Trace struct {
 	step.Remembered
 	// Warnings say which cloudlets had heard of a drill.
 	Warnings warnings `json:"warnings,omitempty"`
+	// ClockSteps say how far behind the clock of a cloudlet that is away may be.
+	ClockSteps []forwardStep `json:"clock_steps,omitempty"`
 	// Latest are the last rankings that were the latest, in order, and then those that earlier restores lost.
 	Latest []Published `json:"latest,omitempty"`
 }
@@ -41,7 +43,7 @@ func (l *Ledger) Trace() *Trace {
 	defer l.mu.RUnlock()
 	m := &l.mem
 	t := &Trace{Operation: m.operations.held, Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
-	t.Warnings = m.operations.regained.with(m.operations.progress)
+	t.Warnings, t.ClockSteps = m.operations.regained.with(m.operations.progress), m.forwardSteps()
 	for _, epoch := range m.epochs[max(len(m.epochs)-tracedEpochs, 0):] {
 		for _, index := range m.revisions[epoch] {
 			if m.wasLatest(index) {
