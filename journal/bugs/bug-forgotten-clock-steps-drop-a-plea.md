@@ -19,4 +19,14 @@ Both are needed. Only the hubs' figure covers copies that come by other ways, an
 
 **Cost.** More of an away cloudlet's last reports in a drill pass for real.
 
-**Left, by reading.** A step, a restore from before it, and a reboot of the away cloudlet after the switch still lose the doubt.
+## A step, a restore and a reboot
+
+**Found by** reading, and marked as `reboot-hides-a-forgotten-step`. The restore loses the hubs' figure, and a reboot the cloudlet's.
+
+**Fix.** The trace beside each witness keeps the forward steps, and the new incarnation takes them back. They are only summed, and never made again.
+
+**Wrong at first.** A step counted only for a cloudlet that was last heard before it. But a restore also loses since when a cloudlet has been away. So a lost step now counts for each that has not been heard since the restore.
+
+**Tests.** `ledger.TestARestoreForgetsNoStepOfTheClock`, `TestALostStepCountsForACloudletThatIsNotHeardAfterTheRestore`. No run on real processes had the reboot.
+
+**Left.** There is no trace if every witness is lost too. The cloudlet cannot tell a step from the time for which it was off, so the mark stays for that case.

@@ -27,9 +27,22 @@ func TestARestoreForgetsNoStepOfTheClock(t *testing.T) {
 			}
 			orFail(t, l.Resume(reach, trace, at.Add(time.Hour)))
 		}
+		if l.ForwardStepsSince(lt.During(lt.Epoch+100)) > 0 {
+			t.Errorf("seed %d: a cloudlet that was heard after all that is in doubt", seed)
+		}
 		l = switched(t, l, dir, ledger.Beginning{Operation: storm})
 		if got := l.ForwardStepsSince(time.Time{}); got != sum {
 			t.Errorf("seed %d: the clock was put forward by %v, and the ledger says %v", seed, sum, got)
 		}
+	}
+}
+
+// The restored hubs take the cloudlet to be away only since then.
+func TestALostStepCountsForACloudletThatIsNotHeardAfterTheRestore(t *testing.T) {
+	l, restored, at := lt.Open(t, t.TempDir()), lt.Open(t, t.TempDir()), lt.During(lt.Epoch)
+	orFail(t, l.CorrectClock(ledger.ClockCorrection{Act: access.Act{By: "Ana", At: at}, To: at.Add(time.Minute)}))
+	orFail(t, restored.Resume(l.Reach(), l.Trace(), at.Add(time.Hour)))
+	if got := restored.ForwardStepsSince(at.Add(55 * time.Minute)); got != time.Minute {
+		t.Errorf("its clock is taken to be %v behind", got)
 	}
 }

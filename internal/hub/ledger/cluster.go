@@ -114,7 +114,7 @@ func (l *Ledger) ClockCorrection() *ClockCorrection {
 // ForwardStepsSince returns how far operators have put the fleet's clock forward, as far as a cloudlet that was last heard at some time may not know.
 func (l *Ledger) ForwardStepsSince(heard time.Time) (sum time.Duration) {
 	for _, step := range new(l.view()).forwardSteps() {
-		if !step.To.Before(heard) {
+		if !step.To.Before(heard) || step.LostAt.After(heard) {
 			sum += step.By
 		}
 	}
@@ -125,6 +125,8 @@ func (l *Ledger) ForwardStepsSince(heard time.Time) (sum time.Duration) {
 type forwardStep struct {
 	To time.Time     `json:"to"`
 	By time.Duration `json:"by_ns"`
+	// LostAt is when a restore lost it. That also lost since when each cloudlet has been away.
+	LostAt time.Time `json:"lost_at,omitzero"`
 }
 
 func (s forwardStep) key() string { return fmt.Sprint(s.To.UnixNano(), s.By) }
@@ -134,7 +136,7 @@ func (m *memory) forwardSteps() []forwardStep {
 	var own []forwardStep
 	for c := m.cluster.clock; c != nil; c = c.before {
 		if c.To.After(c.At) {
-			own = append(own, forwardStep{c.To, c.To.Sub(c.At)})
+			own = append(own, forwardStep{To: c.To, By: c.To.Sub(c.At)})
 		}
 	}
 	return union(own, m.tracedSteps, forwardStep.key)

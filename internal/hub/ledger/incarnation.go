@@ -72,7 +72,10 @@ func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
 	if c.Trace != nil {
-		f.Warnings, f.ClockSteps = c.Trace.Warnings, c.Trace.ClockSteps
+		f.Warnings, f.ClockSteps = c.Trace.Warnings, slices.Clone(c.Trace.ClockSteps)
+		for i := range f.ClockSteps {
+			f.ClockSteps[i].LostAt = c.At
+		}
 	}
 	if isOfALaterOperation := f.Operations.Running().ID != m.operations.held; c.Trace != nil && isOfALaterOperation {
 		e.marks = m.marksAfter(c.Trace) // Its events must not stay in this one's record.
