@@ -8,7 +8,7 @@ import (
 	"crest/internal/base/knownbug"
 )
 
-// Restored hubs have forgotten that their clock was put forward. So only BehindAt keeps a report from just after a drill's end out of the drill.
+// Hubs that were restored without a witness have forgotten that their clock was put forward. So only BehindAt keeps a report from just after a drill's end out of the drill.
 func TestATimelineKnowsHowFarBehindItWasBeforeAReboot(t *testing.T) {
 	forgets := func(nextBoot string) error {
 		const step = Stamp(10 * time.Minute)
