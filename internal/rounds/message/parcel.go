@@ -19,6 +19,8 @@ type Parcel struct {
 	Unruled bool
 	// OfSetUp means that it starts from the vocabulary of Hello.SetUpWith instead.
 	OfSetUp bool
+	// Without are the buckets that it leaves out of its start.
+	Without uint64
 	Offset  int
 	Data    []byte
 }
@@ -37,7 +39,10 @@ func (p Parcel) Encode() []byte {
 }
 
 func (p Parcel) encode(w *wire.Writer) {
-	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled, p.OfSetUp))
+	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled, p.OfSetUp, p.Without != 0))
+	if p.Without != 0 {
+		w.Fixed64(p.Without)
+	}
 	w.Text(p.Version)
 	w.Len(p.Offset)
 	w.Bytes(p.Data)
@@ -50,8 +55,10 @@ func DecodeParcel(data []byte) (*Parcel, error) {
 }
 
 func decodeParcel(r *wire.Reader) (p Parcel) {
-	var second bool
-	readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled, &p.OfSetUp)
+	var second, hasMask bool
+	if readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled, &p.OfSetUp, &hasMask); hasMask {
+		p.Without = r.Fixed64()
+	}
 	p.From, p.Version, p.Offset = int(flags(second)), r.Text(), int(r.UintUpTo(MaxVocabularyBytes))
 	if data := r.Bytes(); len(data) > 0 {
 		p.Data = data

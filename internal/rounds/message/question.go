@@ -18,7 +18,12 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts, h.SetUpWith != ""))
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts, h.SetUpWith != "", h.Buckets != nil))
+	if h.Buckets != nil {
+		for _, b := range h.Buckets {
+			w.Fixed32(b)
+		}
+	}
 	if h.Committed != 0 {
 		writeDigest(&w, h.Committed)
 	}
@@ -60,8 +65,14 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	var committed, namesSetUp bool
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts, &namesSetUp); committed {
+	var committed, namesSetUp, hasBuckets bool
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts, &namesSetUp, &hasBuckets); hasBuckets {
+		h.Buckets = new(entries.Buckets)
+		for i := range h.Buckets {
+			h.Buckets[i] = r.Fixed32()
+		}
+	}
+	if committed {
 		h.Committed = readDigest(r)
 	}
 	if h.CanBeQuiet {
