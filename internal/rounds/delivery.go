@@ -109,7 +109,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 	if d.sent+size == len(update) && !c.mayTakeAway(p, link.vocabularies[1-d.from]) {
 		return nil
 	}
-	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, OfSetUp: d.ofSetUp, Without: d.base.without, Offset: d.sent, Data: update[d.sent:][:size]}
+	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, OfSetUp: d.ofSetUp, Offset: d.sent, Data: update[d.sent:][:size]}
 	d.sent, d.lastAt, d.inFlight = d.sent+size, now, append(d.inFlight, parcel{size, now})
 	if next.Last = d.sent == len(update); next.Last {
 		// Neither end could label the reports behind its sums any more.
@@ -137,15 +137,12 @@ func (s *session) startDelivery(to *vocabulary, named func(version string) *voca
 	// If they know neither, as after a restore or an operation's start, nothing that the cloudlet says could be read until the
 	// whole target had come. So it first goes back to the vocabulary in its settings, which takes one parcel.
 	ofSetUp := start.of == nil && named(s.hello.SetUpWith) != nil
-	if hasOnlySetUp := start.of != nil && start.of.version == s.hello.SetUpWith; hasOnlySetUp && s.vocabularies[0] == nil && s.unruled[0] != 0 && s.hello.Buckets != nil {
-		from, start = 0, base{of: to, unruled: true, without: to.buckets.Differing(s.hello.Buckets)}
-	}
 	if ofSetUp {
 		to = named(s.hello.SetUpWith)
 		start = base{of: to}
 	}
 	s.delivery = delivery{to: to, from: from, base: start, ofSetUp: ofSetUp, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
-	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (start.of == nil) && partial.Unruled == start.unruled && partial.Without == start.without {
+	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (start.of == nil) && partial.Unruled == start.unruled {
 		s.delivery.sent = partial.Offset
 	}
 	s.partial = message.Parcel{}

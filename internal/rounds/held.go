@@ -38,11 +38,10 @@ type Vocabulary struct {
 	Version string
 	shared  *rules.Vocabulary
 	unruled func() entries.Digest
-	buckets func() entries.Buckets
 }
 
 func newVocabulary(version string, shared *rules.Vocabulary) *Vocabulary {
-	return &Vocabulary{version, shared, sync.OnceValue(func() entries.Digest { return unruledDigest(shared) }), sync.OnceValue(func() entries.Buckets { return shared.Unruled().Entries().Buckets() })}
+	return &Vocabulary{version, shared, sync.OnceValue(func() entries.Digest { return unruledDigest(shared) })}
 }
 
 // ParseVocabulary reads the entries of a vocabulary.
@@ -107,7 +106,6 @@ type Download struct {
 	version string
 	from    *rules.Vocabulary
 	slot    int
-	without uint64
 	packed  []byte
 }
 
@@ -115,7 +113,7 @@ type Download struct {
 func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 	have := &r.partial
 	if p.Offset == 0 {
-		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole, Unruled: p.Unruled, Without: p.Without}
+		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole, Unruled: p.Unruled}
 	}
 	start := r.vocabularies[p.From]
 	if p.OfSetUp {
@@ -129,7 +127,7 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 	if have.Data = append(have.Data, p.Data...); !p.Last {
 		return nil, nil
 	}
-	d := &Download{version: p.Version, slot: 1 - p.From, packed: have.Data, without: p.Without}
+	d := &Download{version: p.Version, slot: 1 - p.From, packed: have.Data}
 	if stays := r.vocabularies[p.From]; stays != nil {
 		d.Beside = stays.Version
 	}
@@ -156,7 +154,7 @@ func (d *Download) Build() (v *Vocabulary, err error) {
 func (d *Download) build() (*Vocabulary, error) {
 	var held entries.Set
 	if d.from != nil {
-		held = d.from.Entries().Without(d.without)
+		held = d.from.Entries()
 	}
 	set, err := message.UnpackVocabulary(held, d.packed)
 	if err != nil {

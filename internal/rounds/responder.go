@@ -187,9 +187,6 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	if r.setUp != nil && !slices.Contains(hello.Vocabularies[:], r.setUp.Version) {
 		hello.SetUpWith = r.setUp.Version
 	}
-	if v := r.vocabularies[0]; v != nil && r.setUp != nil && v.unruled() != r.setUp.unruled() {
-		hello.Buckets = new(v.buckets())
-	}
 	hello.Partial = r.partial
 	hello.Partial.Offset, hello.Partial.Data = len(r.partial.Data), nil
 	return hello.Encode()

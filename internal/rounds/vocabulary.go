@@ -25,7 +25,6 @@ type vocabulary struct {
 	preparing bool
 	// unruled is the digest of its entries without what rulings add. It is set before indexed.
 	unruled entries.Digest
-	buckets entries.Buckets
 	// updates holds the way to it from each base.
 	updates map[base]*atomic.Pointer[[]byte]
 	reader  *tally.Reader
@@ -42,7 +41,7 @@ func (v *vocabulary) readerUnder(r *rules.Rules) *tally.Reader {
 func (v *vocabulary) prepare() {
 	shared := v.rules.Vocabulary()
 	feature.ExtractorOf(shared)
-	v.unruled, v.buckets = unruledDigest(shared), shared.Unruled().Entries().Buckets()
+	v.unruled = unruledDigest(shared)
 	v.indexed.Store(shared)
 }
 
@@ -146,7 +145,6 @@ func (all *vocabularies) choose(s *session) {
 type base struct {
 	of      *vocabulary
 	unruled bool
-	without uint64
 }
 
 func (b base) entries() entries.Set {
@@ -154,7 +152,7 @@ func (b base) entries() entries.Set {
 	case b.of == nil:
 		return nil
 	case b.unruled:
-		return b.of.rules.Vocabulary().Unruled().Entries().Without(b.without)
+		return b.of.rules.Vocabulary().Unruled().Entries()
 	}
 	return b.of.rules.Vocabulary().Entries()
 }

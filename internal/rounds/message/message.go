@@ -53,8 +53,6 @@ type Hello struct {
 	Unruled [2]entries.Digest
 	// SetUpWith is the version of the vocabulary in its settings, unless that is in a slot. It is for hubs that know neither of those.
 	SetUpWith string
-	// Buckets are those of the first slot without what rulings add, unless that has the gazetteer of the settings.
-	Buckets *entries.Buckets
 	// Partial is the parcel that it expects next, without data.
 	Partial Parcel
 	// Book names the last ranking that its book has taken in.

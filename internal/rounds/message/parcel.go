@@ -19,8 +19,6 @@ type Parcel struct {
 	Unruled bool
 	// OfSetUp means that it starts from the vocabulary of Hello.SetUpWith instead.
 	OfSetUp bool
-	// Without are the buckets that it leaves out of its start.
-	Without uint64
 	Offset  int
 	Data    []byte
 }
@@ -39,10 +37,7 @@ func (p Parcel) Encode() []byte {
 }
 
 func (p Parcel) encode(w *wire.Writer) {
-	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled, p.OfSetUp, p.Without != 0))
-	if p.Without != 0 {
-		w.Fixed64(p.Without)
-	}
+	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled, p.OfSetUp))
 	w.Text(p.Version)
 	w.Len(p.Offset)
 	w.Bytes(p.Data)
@@ -55,10 +50,8 @@ func DecodeParcel(data []byte) (*Parcel, error) {
 }
 
 func decodeParcel(r *wire.Reader) (p Parcel) {
-	var second, hasMask bool
-	if readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled, &p.OfSetUp, &hasMask); hasMask {
-		p.Without = r.Fixed64()
-	}
+	var second bool
+	readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled, &p.OfSetUp)
 	p.From, p.Version, p.Offset = int(flags(second)), r.Text(), int(r.UintUpTo(MaxVocabularyBytes))
 	if data := r.Bytes(); len(data) > 0 {
 		p.Data = data

@@ -18,12 +18,7 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts, h.SetUpWith != "", h.Buckets != nil))
-	if h.Buckets != nil {
-		for _, b := range h.Buckets {
-			w.Fixed32(b)
-		}
-	}
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts, h.SetUpWith != ""))
 	if h.Committed != 0 {
 		writeDigest(&w, h.Committed)
 	}
@@ -65,14 +60,8 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	var committed, namesSetUp, hasBuckets bool
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts, &namesSetUp, &hasBuckets); hasBuckets {
-		h.Buckets = new(entries.Buckets)
-		for i := range h.Buckets {
-			h.Buckets[i] = r.Fixed32()
-		}
-	}
-	if committed {
+	var committed, namesSetUp bool
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts, &namesSetUp); committed {
 		h.Committed = readDigest(r)
 	}
 	if h.CanBeQuiet {
