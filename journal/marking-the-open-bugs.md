@@ -34,6 +34,7 @@ Three entries were among the cases that crest cannot tell apart, although a fix 
 | Faults that come together delay a ranking | Not reproduced in virtual time. In 14 storms of 30 reports a second with two failovers each, the worst first ranking took 3.6 s. Nine of twelve cloudlets that returned 3 s before a cut cost 1.2 s. |
 | The last of 64 rankings on demand | With 12 cloudlets on 64 kbps and 3,000 reports, all took under 5 s, and that test took 11 s. |
 | A frozen process exceeds its budget | It needs the kernel's TCP and the real clock. |
+| A caller's message at another cloudlet waits 30 or 90 s | A test would only repeat the constants of its pace. |
 | Back loses the last second's typing | It needs a browser whose renderer is stopped at one moment. |
 | Those that were seen once | Nobody knows their trigger. |
 | Two clusters run | It needs real processes, and [no fix can exist](bugs/bug-two-clusters.md). |

@@ -92,3 +92,32 @@ func TestAPossiblePleaOfAnEarlierReleaseHasItsOwnRow(t *testing.T) {
 	must(isInside(call.Format))
 	knownbug.Always(t, "old-joined-row-stays", isInside(format8))
 }
+
+func TestUndoingAClosingWarnsOfTheTeamThatWasSentSince(t *testing.T) {
+	hasTwoTeams := func(undoesFirst bool) error {
+		d := newDesk(t)
+		withScenes(d.Register)
+		d.deliver(d.says("ana", call.Danger, "help", "#12 elm"), d.says("ben", call.Danger, "help", "#12 elm"))
+		decide := func(id int, asked call.Decision) (Outcome, error) {
+			row := d.read(id)
+			asked.ID, asked.Seen, asked.By = row.ID, row.Version, "ops"
+			return d.RuleOnCall(t.Context(), asked, nil, noon)
+		}
+		check(decide(1, call.Decision{State: call.Acknowledged, Owner: new("Boat 4")}))
+		undo := check(decide(1, call.Decision{State: call.Closed})).Undo
+		first, second := 2, 1
+		if undoesFirst {
+			first, second = 1, 2
+		}
+		asked := map[int]call.Decision{1: {Undo: undo}, 2: {State: call.Acknowledged, Owner: new("Boat 5")}}
+		check(decide(first, asked[first]))
+		_, err := decide(second, asked[second])
+		if _, isWarned := errors.AsType[*SecondTeamError](err); isWarned {
+			return nil
+		}
+		must(err)
+		return fmt.Errorf("the house has the teams %q without a warning", check(d.Scenes(SceneQuery{Now: noon, Limit: 9})).Scenes[0].Teams)
+	}
+	must(hasTwoTeams(true))
+	knownbug.Always(t, "undo-sends-a-second-team", hasTwoTeams(false))
+}

@@ -54,3 +54,23 @@ func TestAnUnlistedCryInAnUnknownColumnMakesACall(t *testing.T) {
 	must(t, losesPlea(t, row+"Hilfe"))
 	knownbug.Always(t, "unlisted-cry-looks-like-a-name", losesPlea(t, row+"Usaidizi"))
 }
+
+func TestALogsLastLineOfAllClearIsItsSendersLastWord(t *testing.T) {
+	const safe = "We are safe now"
+	isUndone := func(notes ...string) error {
+		s, file := newStation(t, "p0"), "ID,Time,Phone,Address,Message,Condition\n"
+		for _, note := range notes {
+			file += "T1,2020-01-10 08:01,504-555-0111,12 Elm St,We are trapped," + note + "\n"
+		}
+		file += "T2,2020-01-10 09:00,504-555-0111,," + safe + ",\n"
+		_, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+		must(t, err)
+		if all := s.reports(t); all[len(all)-1].Text != safe {
+			return fmt.Errorf("%q is saved after the all-clear", all[len(all)-1].Remarks)
+		}
+		return nil
+	}
+	const grave, calm = "father is not breathing", "father is breathing again"
+	must(t, isUndone(calm, grave))
+	knownbug.Always(t, "returning-note-undoes-an-all-clear", isUndone(grave, calm, grave))
+}
