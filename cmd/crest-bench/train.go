@@ -31,8 +31,8 @@ func init() {
 		Long: `Train on the messages in internal/lab/train and on the public data that
 internal/step/sense/CREDITS.md lists. Without --out or --hold-out, train nothing and
 score the built-in model.`,
-		Example: `  crest-bench train --data ../shared/data --out internal/step/sense/network.bin
-  crest-bench train --data ../shared/data --hold-out 5 --misses
+		Example: `  crest-bench train --data datasets --out internal/step/sense/network.bin
+  crest-bench train --data datasets --hold-out 5 --misses
   crest-bench train --test my-messages.txt`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return flags.run(cmd) },

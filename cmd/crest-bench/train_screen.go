@@ -18,7 +18,7 @@ func trainScreenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "screen DATA OUT",
 		Short:   "Train the screen, which grades doubtful messages; do this before training the network",
-		Example: "  crest-bench train screen ../shared/data internal/step/screen/screen.bin",
+		Example: "  crest-bench train screen datasets internal/step/screen/screen.bin",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			course, courseErr := train.NewCourse()
@@ -42,7 +42,7 @@ func scorePleasCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "pleas DATA {taught|tuning|sealed}",
 		Short:   "Count the real pleas, and the other real messages, that get a row for a person to read",
-		Example: "  crest-bench train pleas ../shared/data sealed",
+		Example: "  crest-bench train pleas datasets sealed",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			part := train.Part(args[1])

@@ -42,6 +42,9 @@ func describeReissue(out io.Writer, c *cluster.Cluster, newKeys bool) {
 	if c.Remote && newKeys {
 		fmt.Fprintln(out, "Install every cloudlet's file again: until then it trusts the stolen key, and not the new one.")
 	}
+	if newKeys {
+		fmt.Fprintln(out, "Remove each webhook and add it again, since the stolen hub has its secret.")
+	}
 	if c.HasAuthority() {
 		fmt.Fprintf(out, "In each browser, remove the old authority and import %s.\n", c.Authority())
 		fmt.Fprintln(out, "Revoke and create again each token that is used with the crest command, since it names the old authority.")

@@ -18,9 +18,10 @@ func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
 		Short: "Create, list and revoke the tokens of a running cluster",
-		Long: "A viewer reads rankings and calls, with personal details removed. A feed reads only their exports, and\n" +
-			"its token may stand in an address, as ?token=. An exact-feed and an observer read the same as those, with\n" +
-			"exact positions and nothing removed. A responder also files reports, and a commander also makes rulings.\n" +
+		Long: "A viewer reads rankings and calls, with personal details removed. A feed reads only their exports,\n" +
+			"and the maps of incidents and of the fleet. Its token may stand in an address, as ?token=.\n" +
+			"An exact-feed and an observer read the same as those, with exact positions and nothing removed.\n" +
+			"A responder also files reports, and a commander also makes rulings.\n" +
 			"An admin also manages tokens, the fleet, the rules and backups.\n" +
 			"A crew sees only the scenes that are assigned to its token's name, and reports from them.",
 		Args: cobra.NoArgs,
