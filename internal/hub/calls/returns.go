@@ -9,7 +9,7 @@ import (
 func returnOf(r *row, made []storedDecision) (back scene.Return) {
 	wasOwned := false
 	for i, d := range made {
-		if d.OnlyNote {
+		if isUnreadRemark := d.Unlooked && d.Report == ""; d.OnlyNote || isUnreadRemark {
 			continue
 		}
 		back.Reopened, wasOwned = r.Decisions[i].State == call.Closed, wasOwned || d.Owner != nil && *d.Owner != ""
