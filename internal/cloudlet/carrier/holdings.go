@@ -28,8 +28,10 @@ type Holdings struct {
 	// copies and own are the origins in the log up to through. It is read only once there is a reason.
 	copies, own report.Runs
 	through     uint64
-	lapses      lapses
-	returns     returns
+	// hasEnded means that own has those of the ended operations too. A hub that missed them would take them for lost.
+	hasEnded bool
+	lapses   lapses
+	returns  returns
 	// ordered are the senders of the latest order's copies.
 	ordered map[sender]bool
 }
@@ -98,6 +100,15 @@ func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan ti
 		h.through = saved.Seq
 		return nil
 	})
+	if err == nil && len(asked) > 0 && !h.hasEnded {
+		err = h.log.ScanEnded(func(saved store.Saved) error {
+			if !saved.Report.CarriedTo(h.log.Producer()) {
+				h.own.Add(saved.Report.Origin.ID)
+			}
+			return nil
+		})
+		h.hasEnded = err == nil
+	}
 	if known {
 		h.lapses.advance(now, h.rules(), h.log.Producer())
 	}

@@ -21,3 +21,21 @@ func (s *Store) FindEnded(reporter, id string) (Saved, error) {
 	}
 	return s.Ended(seq)
 }
+
+// ScanEnded is Scan for all the reports that have stayed with ended operations.
+func (s *Store) ScanEnded(fn func(Saved) error) error {
+	running := s.scope()
+	if running.Operation == 0 {
+		return nil
+	}
+	last := running.Floor
+	for _, stretch := range running.Counted {
+		last = max(last, stretch[1])
+	}
+	return s.scanIn(scope{}, 0, min(last, s.Head()), func(saved Saved) error {
+		if running.has(saved.Seq) {
+			return nil
+		}
+		return fn(saved)
+	})
+}

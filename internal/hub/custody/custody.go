@@ -206,6 +206,9 @@ func (d *Desk) countedOf(doubt holding.Doubt) report.Runs {
 
 // hasCounted reports whether a ranking has given a doubt's reports half their value or more.
 func (d *Desk) hasCounted(producer string, doubt holding.Doubt) bool {
+	if d.ledger.WasCountedBefore(producer, doubt.Epoch) {
+		return true
+	}
 	last := doubt.Epoch + int64(d.ledger.FirstRules().Settings.Window/2)
 	for epoch := doubt.Epoch; epoch <= last; epoch++ {
 		if _, known := d.cuts[epoch]; !known {

@@ -72,6 +72,8 @@ type beganFact struct {
 	Places []rules.Ruling `json:"places,omitempty"`
 	// Former, unless nil, has the next operation keep the versions of the rules that cloudlets may still read by.
 	Former *formerRules `json:"former,omitempty"`
+	// Counted has, by cloudlet, epochs of the ended operations whose reports have all counted.
+	Counted map[string]epochSpan `json:"counted,omitempty"`
 	// AfterRestore means that the operation had begun before, in a history that was lost.
 	AfterRestore bool `json:"after_restore,omitempty"`
 	// Events are those that it had there, or else those of the incidents that it takes over. They do not outlast it.
@@ -289,7 +291,7 @@ func (m *memory) decideBeginning(b *Beginning) (effect, error) {
 		f.Handovers, f.RealCallers = m.handovers(b), b.RealCallers
 	}
 	if !b.isOfAnEarlierRelease() {
-		f.Former = &formerRules{mapRulingsOf(m.newest().rules)}
+		f.Former, f.Counted = &formerRules{mapRulingsOf(m.newest().rules)}, m.countedSpans(f.AfterRestore)
 	}
 	e := effect{fact: fact{Began: f}, state: step.StartAfter(f.Used), marks: map[string]Mark{}}
 	if f.AfterRestore && m.reborn {
