@@ -41,7 +41,7 @@ func TestAFilesRowIsNotSavedAgainInTheNextOperation(t *testing.T) {
 	must(t, err)
 	var wrong error
 	if !isRepeat {
-		wrong = errors.New("a call that was closed is a new one")
+		wrong = errors.New("a row that was counted is a new report")
 	}
-	knownbug.Always(t, "import-reopens-ended-calls", wrong)
+	knownbug.Always(t, "import-counts-ended-rows-again", wrong)
 }

@@ -226,7 +226,7 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 // Of those it lists the ones that their cloudlets may yet send. A sender who goes along has all their recent words sent again.
 func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 	u.Unsent = map[string]call.Stubs{}
-	all, goesAlong, formers := c.past(), map[string]bool{}, formerCallers{}
+	all, goesAlong, formers, imports := c.past(), map[string]bool{}, formerCallers{}, importedRows{}
 	for messageKey := range c.taken {
 		goesAlong[c.message(messageKey).Sender()] = true
 	}
@@ -240,6 +240,7 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		if c.isReal == nil && !goesAlong[m.Sender()] {
 			formers.note(m)
 		}
+		imports.note(c.index, m, isLeft)
 		if !isLeft {
 			continue
 		}
@@ -256,6 +257,9 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		}
 	}
 	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice.UnheardSince)
+	if c.isReal == nil && !choice.ForADrill && !choice.OnlyDoubtful { // A drill may replay any file, and its rows may be real the next time.
+		u.ids.Imports = c.encodeImports(imports)
+	}
 	slices.Sort(u.Closed)
 }
 

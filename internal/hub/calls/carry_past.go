@@ -103,13 +103,14 @@ func (s *sorter) wasAnothersID(id string, m *message) bool {
 	return s.hasPast(idBit(id)) && !isFromADrill && !s.hasPast(closedBit(m.Origin))
 }
 
-// keepClosed closes a new message that an ended operation has closed: a copy that was carried by hand or by a cut-off node, or a word that leads up to a new call.
+// keepClosed closes a new message that an ended operation has closed: a copy that was carried by hand or by a cut-off node, a file's row, or a word that leads up to a new call.
 // It is not left out, since its sender may have added words that the hubs lack. Those reopen its row, as they would have then.
 // Its own cloudlet sends a closed plea again only for the sake of such words.
 func (s *sorter) keepClosed(m *message) {
 	origins := originsOf(&m.Call)
 	isNew := func(origin report.OriginID) bool { return !s.hasPast(closedBit(origin)) }
-	if m.Producer == m.Home() && !m.Quoted && m.Says == call.Danger || len(origins) <= m.More || slices.ContainsFunc(origins, isNew) {
+	isOwnPlea := m.Producer == m.Home() && !m.Quoted && m.Says == call.Danger
+	if (isOwnPlea || len(origins) <= m.More || slices.ContainsFunc(origins, isNew)) && !s.isImportedAgain(m) {
 		return
 	}
 	// One decision stands for all those of the ended operations. It is as late as they can be, since a word that comes hours after a closing gets no row.

@@ -27,6 +27,7 @@ const (
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
 	writersTable   = 'R' // mark, entry: the names that it has
 	recallsTable   = 'd' // a message's key: nothing, if it needs its sender's from an ended operation, and no entry has yet recalled those
+	importsTable   = 'I' // an imported row's name: its content, when an earlier operation closed it
 	formersTable   = 'B' // sender, switch: a formerCaller
 	pastTable      = 'E' // a word: its bits of what earlier operations have left behind
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
