@@ -135,7 +135,7 @@ func (o operationMemory) withoutEnded(e *call.Entry) *call.Entry {
 	wasClosed := func(key uint64) bool {
 		return slices.ContainsFunc(o.began, func(b keptFact[*beganFact]) bool { _, found := slices.BinarySearch(b.Fact.Closed, key); return found })
 	}
-	kept := *homeward.WithoutEndedDrills(e, o.list, o.isFollowedBy)
+	kept := *homeward.WithoutEndedDrills(o.withRealHeld(e), o.list, o.isFollowedBy)
 	if len(o.began) == 0 {
 		return &kept
 	}

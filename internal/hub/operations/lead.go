@@ -116,6 +116,7 @@ func (l *Lead) ask(v *visit, follows func()) {
 	v.asking.Lock()
 	defer v.asking.Unlock()
 	cloudlet, epoch := v.conn.Peer(), l.ledger.FirstRules().Settings.Epoch()
+	fetches := len(l.ledger.FetchesFor(cloudlet))
 	for pause := firstPause; v.conn.Err() == nil; pause = min(pause*3/2, max(epoch, firstPause)) {
 		order := l.ledger.OrderFor(cloudlet)
 		reply, err := lifeline.Ask[operation.Reply](l.ctx, v.asker, dispatch.Operations, order)
@@ -125,6 +126,9 @@ func (l *Lead) ask(v *visit, follows func()) {
 		if err == nil {
 			l.note(cloudlet, reply)
 			l.awaitNote(v)
+		} else if hasLasted := pause >= epoch/10; hasLasted && len(l.ledger.FetchesFor(cloudlet)) > fetches {
+			v.conn.Close() // Held calls come again on each link, and some that were left out as an actor's may be real.
+			return
 		}
 		// One that cannot follow yet, as while it holds reports for its mirror, still has its calls taken. The ledger leaves out a drill's.
 		if v.start(); err == nil {
