@@ -35,3 +35,7 @@ Messages and names from after the switch cost one comparison of times. The hashe
 
 - The recalled call was first closed "in 1970", as a bundle's copy had been. The property test found that a word over three hours after the call then joined nothing. The closing now has the time of the switch.
 - A restore that loses the recall would have left the call at its cloudlet, which took it for sent. A denial comes again by itself, and a word may not. The cloudlet now sends such a call.
+
+## What is not brought back
+
+A site's decision in a drill is dropped if its caller turns out to be real only after that site has followed the switch. So are the hubs' own. Whoever made it saw an actor's call, so its team may be one of the drill's, and nothing in the decision tells. The call comes back open and without a team, which is the safe side.

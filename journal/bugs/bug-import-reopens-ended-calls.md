@@ -8,3 +8,10 @@
 - **Any fix must leave these:** A row with no time may be a new plea in the same words. A drill may replay any file, and a drill's row may be real the second time. A purge leaves nothing to compare with, and an edited row is not the same.
 - **Not done for bundles:** The like rule for `bundle-reopens-ended-calls` would leave behind a call that a commander had seen. The caller's unheard words in that bundle would then come without an address.
 - **Test:** `store.TestAFilesRowIsNotSavedAgainInTheNextOperation`, which is expected to fail.
+
+## The third try
+
+- **Fix:** The log is left alone, and saves each row anew. The hubs hand the next real operation two hashes for each imported row that was closed: of its sender, id and time, and of all that its last version showed. A row with both arrives closed, so a new line finds its address, and a row that had gained a note matches too. A drill drops the hashes.
+- **Cost:** 16 bytes at each switch for each such row, and one lookup for each imported call. The hashes outlast a purge.
+- **Left:** The rows are new reports, and count again: `import-counts-ended-rows-again`, with the marked test above. A call is still open if it travels as a count, or if its notes are on several lines.
+- **Tests:** `calls.TestOnlyAFilesUnchangedRowStaysClosedInALaterOperation`. The tester's script passes in both its forms.

@@ -7,3 +7,5 @@
 - **Found on the way:** A closed call that came again, in a bundle too, was dated as closed in 1970. A word over three hours after the call then got no row, although it was written before the closing. That closing now has the time of the switch.
 - **Left:** After a purge the word gets a row without its call.
 - **Tests:** `outage.TestAWordThatWaitsAcrossASwitchReopensItsCallAtAnotherCloudlet`, `calls.TestAWordThatWaitsAcrossSwitchesOpensWhatItWouldHaveOpened` and `store.TestAReopenedCallIsFetchedAloneAndSentIfARestoreLosesIt`.
+
+The closing's new time also mended a model tester's find with shut-out hubs. Their older assignment had replaced a later closing in silence, and the row now shows `conflict`.
