@@ -9,13 +9,11 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestGoodNewsTakesNoPleaAwayHoweverItIsTyped(t *testing.T) {
-	reader := ExtractorOf(rules.Default().Vocabulary())
-	read := func(text string) Features { return reader.Extract(&report.Report{Text: text}, nil) }
-	const plea = "smoke has filled the stairwell"
+func TestGoodNewsThatEndsLikeHalfAClauseTakesNoRowAway(t *testing.T) {
+	const text = "all the workers are accounted for we are sinking"
 	var wrong error
-	if text := plea + " cell service has been restored"; !read(text).Danger {
-		wrong = fmt.Errorf("%q is no call", text)
+	if f := ExtractorOf(rules.Default().Vocabulary()).Extract(&report.Report{Text: text}, nil); !f.Danger && f.PleaChance == 0 {
+		wrong = fmt.Errorf("%q gets no row", text)
 	}
 	knownbug.Always(t, "run-on-good-news-hides-a-plea", wrong)
 }
