@@ -19,7 +19,7 @@ const (
 	harm      nature = 1 << iota // that it has left
 	aid                          // that it has come
 	structure                    // that it is sound
-	unlisted                     // that it has left, but only if it was the trouble
+	unlisted                     // that it has left, but only if it was the trouble; or that it has come, but only if it was lacked
 )
 
 // A word's nature goes by its spelling, or else by its ~topic or symbol in the model's word groups.
@@ -101,6 +101,9 @@ func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared reservat
 		case s.nature == unlisted:
 			if unsure != 0 && isAllNews {
 				spared.unless = spared.unless.with(r.termOf(s.subject, r.named))
+			}
+			if isAllNews && r.hasOnlyCome(s) {
+				spared.kinds |= r.sorts.comings | r.sorts.breaks | r.sorts.spreading
 			}
 		case unsure&harm != 0 && comesBack && isAllNews && r.isHighWater(s):
 			v.Trouble, v.Dispute, v.Kinds, v.Guessed = true, false, trained.SetOf("flood"), false
@@ -260,6 +263,16 @@ func (r *reading) comesBack(s statement) bool {
 	}
 	return r.lastTone(s) == toneCome && slices.ContainsFunc(r.tokens[s.from:s.to], isReturn)
 }
+
+// hasOnlyCome reports whether s says that its subject is there, and nothing that is good news of whatever thing.
+func (r *reading) hasOnlyCome(s statement) bool {
+	isGood := func(t token) bool {
+		return t.own.cue&(cueFine|cueOpen) != 0 || toneOf(t.own)&(toneMended|toneTamed) != 0 || among(mending)(t)
+	}
+	return r.lastTone(s) == toneCome && !slices.ContainsFunc(r.tokens[s.from:s.to], isGood) && !r.isPassive(s)
+}
+
+var mending = strings.Fields("reopened restored recovered reconnected")
 
 // isATrouble reports whether token i is one by itself, as a fire is. A river, a sewer or a wire is only at times, so its return is no report.
 func (r *reading) isATrouble(i int) bool {
