@@ -103,7 +103,7 @@ func (r *reading) checkAllClear(v *trained.Verdict, inText int) (spared reservat
 				spared.unless = spared.unless.with(r.termOf(s.subject, r.named))
 			}
 			if isAllNews && r.hasOnlyCome(s) {
-				spared.kinds |= r.sorts.comings | r.sorts.breaks | r.sorts.spreading | r.sorts.lacks
+				spared.kinds |= r.sorts.comings | r.sorts.breaks | r.sorts.spreading
 			}
 		case unsure&harm != 0 && comesBack && isAllNews && r.isHighWater(s):
 			v.Trouble, v.Dispute, v.Kinds, v.Guessed = true, false, trained.SetOf("flood"), false
