@@ -72,7 +72,7 @@ func TestPleasThatOnlyDescribeTheirDanger(t *testing.T) {
 }
 
 func TestNewsOfMoreTroubleEndsFewStandingOnes(t *testing.T) {
-	const mostEnded, leastHeard = 3, 153
+	const mostEnded, leastHeard = 1, 153
 	talks := NewJudge(sense.Builtin()).ScoreTalks(mustParse(t, ParsePairs, "sure/first.txt", "sure/blind.txt", "sure/last.txt", "sure/unlisted.txt"))
 	var wrong error
 	if talks.Ended.Had > 0 {
