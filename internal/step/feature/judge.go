@@ -91,9 +91,6 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
 	f.PleaChance = r.pleaChance(&v)
-	if f.Stance == Happening && unexplained && !v.Foreign && !r.isPart { // Only a person can tell how grave a trouble of no known kind is.
-		f.PleaChance = max(f.PleaChance, 1)
-	}
 	return told
 }
 
