@@ -12,9 +12,6 @@ import (
 
 var clauseBreak = regexp.MustCompile(`[,.;!]+\s+|\s+(?:but|pero)\s+|\n`)
 
-// pastPlight opens a sender's story of what was.
-var pastPlight = regexp.MustCompile(`(?i)^(we|i) (were|was|couldn'?t|could not)\b[^,.;!]*$`)
-
 // longestAside is how many words may be no more than a part of the news beside them.
 const longestAside = 2
 
@@ -38,8 +35,6 @@ func (r *reading) keepPleaIn(f *Features, rest string, news []Features) {
 	plea, dying := r.readPart(rest)
 	switch {
 	case slices.ContainsFunc(news, func(n Features) bool { return r.isNewsOf(&n, &plea) }):
-	case plea.Danger && plea.Kinds == r.sorts.rescue && pastPlight.MatchString(rest) && f.Stance == Disputing:
-		f.PleaChance = MostPleaChance
 	case plea.Danger:
 		r.takePlea(f, &plea, dying)
 	case plea.Kinds != 0 && !plea.Guessed, plea.People != 0, len(plea.Phrases) == 0 && len(strings.Fields(rest)) > longestAside:
