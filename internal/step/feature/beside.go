@@ -28,7 +28,9 @@ func (r *reading) keepPlea(f *Features, english string, inText int) {
 	}
 }
 
-func soundsGood(t token) bool { return t.own.cue&goodNews != 0 || toneOf(t.own)&^(toneVerb|toneHedge) != 0 }
+func soundsGood(t token) bool {
+	return t.own.cue&goodNews != 0 || toneOf(t.own)&^(toneVerb|toneHedge) != 0
+}
 
 // keepPleaIn makes f as much of a plea as the rest of its text, unless some news is of that very trouble.
 func (r *reading) keepPleaIn(f *Features, rest string, news []Features) {

@@ -73,7 +73,9 @@ func (r *reading) mayPartClauses(i int) bool {
 		return true
 	}
 	last, first := r.tokens[i-1], r.tokens[i]
-	links := func(t token) bool { return t.own.cue&(cueVerb|cuePast|cuePlace) != 0 || t.own.symbol == "of" || t.own.symbol == "to" }
+	links := func(t token) bool {
+		return t.own.cue&(cueVerb|cuePast|cuePlace) != 0 || t.own.symbol == "of" || t.own.symbol == "to"
+	}
 	leadsOn := links(last) && last.own.text != "on" || among(determiners)(last) || last.own.cue&(cueHave|cueAnd|cueBut|cueNot|cueNone) != 0
 	goesOn := links(first) || first.and || among(objectPronouns)(first)
 	return !leadsOn && !goesOn
