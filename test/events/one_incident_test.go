@@ -7,7 +7,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 )
 
@@ -184,13 +183,33 @@ func TestVictimsAlongOneRoadHaveARowEach(t *testing.T) {
 
 func TestARescuesIDDoesNotBecomeANamesakesFire(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 2)
-	s.rules().Sites["p1"] = at(9000, 1000)
-	s.sayAt("p0", 6, "A boy is stuck in the drain behind Ibis Church", within(2000, origin))
-	rescue := s.after(2).Events[0]
-	s.sayAt("p1", 20, "Fire at Ibis Church", within(20, at(10_000, 0)))
-	r := s.after(2)
-	knownbug.Always(t, "unplaced-rescue-becomes-a-far-fire", wrongIf(r.Events[0].ID == rescue.ID && r.Events[0].Kind != rescue.Kind, r))
+	for _, plea := range []string{"A boy is stuck in the drain behind Ibis Church", "A man is badly hurt at Ibis Church"} {
+		for _, hazard := range []string{"Fire at Ibis Church", "Gas leak at Ibis Church", "Ibis Church has collapsed"} {
+			for _, c := range []struct {
+				tellers, witnesses int
+				apartM             int64
+			}{{6, 20, 10_000}, {12, 5, 10_000}, {4, 60, 20_000}} {
+				s := newScene(t, 2)
+				s.rules().Sites["p1"] = at(c.apartM-1000, 1000)
+				s.sayAt("p0", c.tellers, plea, within(2000, origin))
+				before := s.after(2).Events
+				s.sayAt("p1", c.witnesses, hazard, within(20, at(c.apartM, 0)))
+				for range 3 {
+					r, kept := s.after(1), 0
+					for _, e := range r.Events {
+						for _, was := range before {
+							if e.ID == was.ID && e.Kind == was.Kind && e.Reporters == was.Reporters {
+								kept++
+							}
+						}
+					}
+					if kept != len(before) || len(r.Events) != kept+1 || reportersOf(r.Events) != c.tellers+c.witnesses {
+						t.Errorf("%q, then %q, %v: %s", plea, hazard, c, brief(r))
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestALonePasserByAtAnotherStoreJoinsNoCrowd(t *testing.T) {

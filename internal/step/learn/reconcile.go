@@ -21,6 +21,7 @@ func (d *draft) reconcile(s *sample) {
 	d.layAliases(s, priors)
 	d.partHazards(s, priors)
 	d.partUsurpers(s, priors)
+	d.partFarCasualties(s, priors)
 	bars := d.newBars(s, priors)
 	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {

@@ -55,6 +55,26 @@ func (d *draft) partUsurpers(s *sample, priors []*prior) {
 	}
 }
 
+// partFarCasualties gives each live event of casualties that has no position its own reports back, if they have gone to a hazard that
+// they do not mention, and that witnesses pin in another town. That may be at a namesake, and its row would hide theirs.
+func (d *draft) partFarCasualties(s *sample, priors []*prior) {
+	for _, p := range priors {
+		g, from := p.heir, p.Home()
+		if !p.live || g == nil || len(p.Shape) > 0 || from == nil || p.Stale || p.Height.Guessed || !s.ofPeople(s.kinds.Number(p.Kind)) || !s.isEstablished(&p.Event) {
+			continue
+		}
+		witnesses := filter(thin(g.pins), isWitnessed)
+		hazard := mainKind(witnesses)
+		if len(witnesses) < 2 || hazard == 0 || s.ofPeople(hazard) || g.position().Distance(*from) <= townM {
+			continue
+		}
+		own := filter(p.share, func(it *item) bool { return s.ofPeople(it.Kind) && !it.Kinds.Has(hazard) && !it.witnessed })
+		if 2*len(own) > len(p.share) {
+			s.partFrom(g, own, priors)
+		}
+	}
+}
+
 // partFrom makes a group of some of g's members, and finds the heirs of g's events again. One of those may have had another or none,
 // since the whole was of another trouble.
 func (s *sample) partFrom(g *group, items []*item, priors []*prior) *group {
