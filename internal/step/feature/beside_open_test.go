@@ -21,7 +21,7 @@ func TestGoodNewsThatEndsLikeHalfAClauseTakesNoRowAway(t *testing.T) {
 func TestATownWhereAPleaPutsItsTroubleBeatsTheTick(t *testing.T) {
 	e, station := twoTownReader(), garzaSite.Move(40_000, 0)
 	var wrong error
-	for _, text := range []string{"Please help, my mother is trapped in Garza", "My mom and dad are trapped in Garza"} {
+	for _, text := range []string{"My mother is trapped in Garza and her phone is dying", "My mother is on her roof in Garza"} {
 		if read := e.Extract(&report.Report{Text: text, Here: true}, &station); read.Meant && read.Place == station {
 			wrong = fmt.Errorf("%q is pinned at the station", text)
 		}

@@ -79,7 +79,7 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 		return !r.boxIsOfTheStation()
 	}
 	if scene, listed := r.listedScene(Where{&site, r.fleet}); listed {
-		return isAway(scene) && r.saysOnlyThatItIsAt(scene.from) && r.endsWithTroubleAt(scene)
+		return isAway(scene) && (r.saysOnlyThatItIsAt(scene.from) || r.saysOnlyWhoIsAt(scene.from)) && r.endsWithTroubleAt(scene)
 	}
 	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.saysOnlyThatItIsAt(c.from) }
 	// Those who are trapped themselves, and reach the station's network, only say what it is called.
@@ -96,11 +96,30 @@ func (r *reading) saysOnlyThatItIsAt(i int) bool {
 	return r.clauseStart(i) == 0 && (r.placedAt(i) || r.followsIn(i)) && !saysHere && !slices.ContainsFunc(r.tokens[:i], leadsElsewhere)
 }
 
-// endsWithTroubleAt reports whether a story's last words are such as "is trapped in Hammond", with no other trouble before them.
+// saysOnlyWhoIsAt reports whether only cries and a subject such as "my mom and dad" come before "are trapped in", which token i follows.
+func (r *reading) saysOnlyWhoIsAt(i int) bool {
+	verb, clause := i-3, r.clauseStart(i)
+	if verb < clause || !r.placedAt(i) && !r.followsIn(i) {
+		return false
+	}
+	isPlural := r.anyWord(verb, verb+1, []string{"are", "estan"})
+	for at, t := range r.tokens[:verb] {
+		isSubject := r.person(at) != 0 || among(determiners)(t) || t.own.cue == cueAnd && isPlural
+		if !onlyCries(t) && (at < clause || !isSubject) {
+			return false
+		}
+	}
+	return true
+}
+
+func onlyCries(t token) bool { return isCry([]token{t}) || t.own.symbol == "urgent" }
+
+// endsWithTroubleAt reports whether a story's last words, but for cries, are such as "is trapped in Hammond", with no other trouble before them.
 // Only that is sure enough to move a call far.
 func (r *reading) endsWithTroubleAt(h hit) bool {
 	trouble, isTrouble := h.from-2, func(t token) bool { return t.own.cue == cueBad }
-	if h.to != r.inBox || trouble < 1 || !isTrouble(r.tokens[trouble]) {
+	saysMore := slices.ContainsFunc(r.tokens[min(h.to, r.inBox):r.inBox], func(t token) bool { return !onlyCries(t) })
+	if h.to > r.inBox || saysMore || trouble < 1 || !isTrouble(r.tokens[trouble]) {
 		return false
 	}
 	return slices.Contains([]string{"is", "are", "esta", "estan"}, r.tokens[trouble-1].own.text) && !slices.ContainsFunc(r.tokens[:trouble], isTrouble) && !r.anyWord(0, trouble-1, []string{"is", "are", "was", "were"})

@@ -80,6 +80,14 @@ func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
 	station := garzaSite.Move(40_000, 0)
 	for text, moves := range map[string]bool{
 		"My mother is trapped in Garza":                                             true,
+		"Please help, my mother is trapped in Garza":                                true,
+		"My mom and dad are trapped in Garza":                                       true,
+		"My mother is trapped in Garza, please help":                                true,
+		"Ayuda, mi madre está atrapada en Garza":                                    true,
+		"Help my son, mom is trapped in Garza":                                      false,
+		"Help my son and mom is trapped in Garza":                                   false,
+		"My mother is trapped in Garza, help my son":                                false,
+		"Please help, I fainted and my parents are trapped in Garza":                false,
 		"My son is not breathing right here in the gym. We lost our house in Garza": false,
 		"My dad collapsed after being trapped in Garza":                             false,
 		"My son is not breathing we were flooded in Garza":                          false,
