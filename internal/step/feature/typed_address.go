@@ -79,7 +79,7 @@ func (r *reading) typesAnotherPlace(f *Features, site geo.Point) bool {
 		return !r.boxIsOfTheStation()
 	}
 	if scene, listed := r.listedScene(Where{&site, r.fleet}); listed {
-		return isAway(scene) && (r.saysOnlyThatItIsAt(scene.from) || r.saysOnlyWhoIsAt(scene.from)) && r.endsWithTroubleAt(scene)
+		return isAway(scene) && r.saysOnlyWhoIsAt(scene)
 	}
 	isUnlisted := func(c candidate) bool { return c.place && r.hasFacility(c.from, c.to) && r.saysOnlyThatItIsAt(c.from) }
 	// Those who are trapped themselves, and reach the station's network, only say what it is called.
@@ -96,33 +96,21 @@ func (r *reading) saysOnlyThatItIsAt(i int) bool {
 	return r.clauseStart(i) == 0 && (r.placedAt(i) || r.followsIn(i)) && !saysHere && !slices.ContainsFunc(r.tokens[:i], leadsElsewhere)
 }
 
-// saysOnlyWhoIsAt reports whether only cries and a subject such as "my mom and dad" come before "are trapped in", which token i follows.
-func (r *reading) saysOnlyWhoIsAt(i int) bool {
-	verb, clause := i-3, r.clauseStart(i)
-	if verb < clause || !r.placedAt(i) && !r.followsIn(i) {
+// saysOnlyWhoIsAt reports whether a whole story is such as "my parents are trapped in Hammond", with at most some cries.
+// Any other word may tell of a trouble at the station, so only that is sure enough to move a call far.
+func (r *reading) saysOnlyWhoIsAt(h hit) bool {
+	verb, clause := h.from-3, r.clauseStart(h.from)
+	if verb <= clause || h.to > r.inBox || r.tokens[verb+1].own.cue != cueBad || !r.placedAt(h.from) && !r.followsIn(h.from) {
 		return false
 	}
 	isPlural := r.anyWord(verb, verb+1, []string{"are", "estan"})
-	for at, t := range r.tokens[:verb] {
-		isSubject := r.person(at) != 0 || among(determiners)(t) || t.own.cue == cueAnd && isPlural
-		if !onlyCries(t) && (at < clause || !isSubject) {
+	for at, t := range r.tokens[:r.inBox] {
+		isSubject := clause <= at && at < verb && (r.person(at) != 0 || among(determiners)(t) || t.own.cue == cueAnd && isPlural)
+		if cries := isCry(r.tokens[at:at+1]) || t.own.symbol == "urgent"; !cries && !isSubject && (at < verb || at >= h.to) {
 			return false
 		}
 	}
-	return true
-}
-
-func onlyCries(t token) bool { return isCry([]token{t}) || t.own.symbol == "urgent" }
-
-// endsWithTroubleAt reports whether a story's last words, but for cries, are such as "is trapped in Hammond", with no other trouble before them.
-// Only that is sure enough to move a call far.
-func (r *reading) endsWithTroubleAt(h hit) bool {
-	trouble, isTrouble := h.from-2, func(t token) bool { return t.own.cue == cueBad }
-	saysMore := slices.ContainsFunc(r.tokens[min(h.to, r.inBox):r.inBox], func(t token) bool { return !onlyCries(t) })
-	if h.to > r.inBox || saysMore || trouble < 1 || !isTrouble(r.tokens[trouble]) {
-		return false
-	}
-	return slices.Contains([]string{"is", "are", "esta", "estan"}, r.tokens[trouble-1].own.text) && !slices.ContainsFunc(r.tokens[:trouble], isTrouble) && !r.anyWord(0, trouble-1, []string{"is", "are", "was", "were"})
+	return isPlural || r.anyWord(verb, verb+1, []string{"is", "esta"})
 }
 
 // boxSurelyNamesAPlace reports whether the place box has a street, or a name that is none of a station's sort. The sender's pin may then be of it.
