@@ -56,7 +56,7 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 			r.stated.Danger = r.stated.Danger || signsByTopic[topic]&^plight.Frail != 0
 		}
 	}
-	if f.Danger && (r.dying || r.saysSomebodyIsDying(inText) || r.saysCannotBreathe(inText)) {
+	if f.Danger && (r.dying || r.saysSomebodyIsDying(inText) || r.saysBreathOrPulseFails(inText)) {
 		p.Signs, r.stated.Danger = p.Signs|plight.Dying, true
 	}
 	if wet {
@@ -82,11 +82,15 @@ func (r *reading) saysSomebodyIsDying(inText int) bool {
 	return false
 }
 
-// saysCannotBreathe finds those very words, which the model can overlook in a text that has little else.
-func (r *reading) saysCannotBreathe(inText int) bool {
+// saysBreathOrPulseFails finds those very words, which the model can overlook beside others, or in a text that has little else.
+func (r *reading) saysBreathOrPulseFails(inText int) bool {
 	for i := 1; i < inText; i++ {
-		verb, modal := r.tokens[i].own.text, r.before(i).own.text
-		if verb == "breathe" && (modal == "cant" || modal == "cannot") || verb == "respirar" && strings.HasPrefix(modal, "pued") && r.before(i-1).own.text == "no" {
+		first := i - 1
+		for first > 0 && among(beforeFailing)(r.tokens[first]) {
+			first--
+		}
+		pair := r.tokens[first].spelling().text + " " + r.tokens[i].spelling().text
+		if slices.Contains(failingSigns, pair) && r.clauseStart(i) <= first && r.before(first).own.cue != cueNot {
 			return true
 		}
 	}
@@ -94,8 +98,12 @@ func (r *reading) saysCannotBreathe(inText int) bool {
 }
 
 var (
-	dyingWords  = strings.Fields("dying muriendo muriendose agonizando")
-	beforeDying = strings.Fields("is are se esta estan")
+	// failingSigns are pairs of words, between which there may be some of beforeFailing.
+	failingSigns = strings.Split("cant breathe,cannot breathe,not breathing,isnt breathing,arent breathing,stopped breathing,quit breathing,no breathing,"+
+		"no pulse,no heartbeat,heart stopped,no respira,no respiran,no respirar,dejo respirar,no pulso,sin pulso", ",")
+	beforeFailing = strings.Fields("has just longer de tiene puede puedo podemos pueden")
+	dyingWords    = strings.Fields("dying muriendo muriendose agonizando")
+	beforeDying   = strings.Fields("is are se esta estan")
 )
 
 // isFrailAge reports whether token i is the age of a child or of somebody old: "85 year old", "de 5 años".

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"crest/internal/model/plight"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -97,5 +98,25 @@ func TestAHousesNumberIsNoHeadCount(t *testing.T) {
 		if f := e.Extract(say("my cousin at 968 "+street+" trapped, water up to the windows"), nil); f.Plight.People != 1 {
 			t.Errorf("at %s there are %d people", street, f.Plight.People)
 		}
+	}
+}
+
+func TestABreathOrPulseThatHasStoppedIsDyingBesideAnyWords(t *testing.T) {
+	reader := ExtractorOf(rules.Default().Vocabulary())
+	isDying := func(text string) bool {
+		return reader.Extract(&report.Report{Text: text, Danger: true}, nil).Plight.Signs&plight.Dying != 0
+	}
+	for _, plea := range []string{
+		"My son stopped breathing", "My husband's heart stopped", "Her heart has just stopped", "Dad has no pulse", "The baby is no longer breathing",
+		"Mi hijo dejó de respirar", "Mi papá no tiene pulso", "No puedo respirar",
+	} {
+		for _, more := range []string{"", " but the road is flooded", ", the ambulance cannot get through", " and we have no power"} {
+			if !isDying(plea + more) {
+				t.Errorf("%q is not dying", plea+more)
+			}
+		}
+	}
+	if text := "We are stuck upstairs, the rain stopped, breathing room at last"; isDying(text) {
+		t.Errorf("%q is dying", text)
 	}
 }
