@@ -250,7 +250,8 @@ func (k *linker) areLinked(home, b *bundle) bool {
 // isCommonAround reports whether several other scenes in home's town go by a label about as much as it does.
 func isCommonAround(home *bundle, l *label) bool {
 	return l.places.total > 2 && count(l.bundles, func(other bearer) bool {
-		return other.bundle != home && other.into == nil && other.witnesses > 1 && 3*other.labels.of(l) > home.labels.of(l) &&
+		remains := other.into == nil && len(other.venues) > 0 // It may have joined another, or lost all its members, since it was listed.
+		return other.bundle != home && remains && other.witnesses > 1 && 3*other.labels.of(l) > home.labels.of(l) &&
 			other.venues[0].at.DistanceSquared(home.venues[0].at) <= square(2*townM)
 	}) > 1
 }
