@@ -55,21 +55,26 @@ func (d *draft) partUsurpers(s *sample, priors []*prior) {
 	}
 }
 
-// partFarCasualties gives each live event of casualties that has no position its own reports back, if they have gone to a hazard that
-// they do not mention, and that witnesses pin in another town. That may be at a namesake, and its row would hide theirs.
+// partFarCasualties gives each live event of casualties that no witnesses have placed its own reports back, if they have gone to a hazard
+// that they do not mention, and that witnesses pin in another town. That may be at a namesake, and its row would hide theirs.
 func (d *draft) partFarCasualties(s *sample, priors []*prior) {
+	const nextTownM = 5000
 	for _, p := range priors {
-		g, from := p.heir, p.Home()
-		if !p.live || g == nil || len(p.Shape) > 0 || from == nil || p.Stale || p.Height.Guessed || !s.ofPeople(s.kinds.Number(p.Kind)) || !s.isEstablished(&p.Event) {
+		g := p.heir
+		if !p.live || g == nil || p.Height.Ground != nil || p.Home() == nil || p.Stale || !s.ofPeople(s.kinds.Number(p.Kind)) {
 			continue
+		}
+		around := catalog.Disc{Centre: *p.Home()}
+		if len(p.Shape) > 0 {
+			around = catalog.Outline(p.Shape)
 		}
 		witnesses := filter(thin(g.pins), isWitnessed)
 		hazard := mainKind(witnesses)
-		if len(witnesses) < 2 || hazard == 0 || s.ofPeople(hazard) || g.position().Distance(*from) <= townM {
+		if len(witnesses) < 2 || hazard == 0 || s.ofPeople(hazard) || around.Holds(*g.position(), nextTownM) {
 			continue
 		}
-		own := filter(p.share, func(it *item) bool { return s.ofPeople(it.Kind) && !it.Kinds.Has(hazard) && !it.witnessed })
-		if 2*len(own) > len(p.share) {
+		own := filter(p.share, func(it *item) bool { return s.isCasualty(it) && !it.Kinds.Has(hazard) && !it.witnessed })
+		if len(own) >= solidPins && 2*len(own) > len(p.share) {
 			s.partFrom(g, own, priors)
 		}
 	}
