@@ -7,6 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
+
 	"crest/internal/model/ranking"
 )
 
@@ -210,6 +212,17 @@ func TestARescuesIDDoesNotBecomeANamesakesFire(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALaterRescueHasItsRowBesideANamesakesFire(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 2)
+	s.rules().Sites["p1"] = at(9000, 1000)
+	s.sayAt("p1", 20, "Fire at Ibis Church", within(20, at(10_000, 0)))
+	s.after(2)
+	s.sayAt("p0", 6, "A boy is stuck in the drain behind Ibis Church", within(2000, origin))
+	r := s.after(2)
+	knownbug.Always(t, "far-fire-takes-a-later-rescue", wrongIf(len(r.Events) < 2, r))
 }
 
 func TestALonePasserByAtAnotherStoreJoinsNoCrowd(t *testing.T) {
