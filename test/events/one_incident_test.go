@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"crest/internal/base/knownbug"
-
 	"crest/internal/model/ranking"
 )
 
