@@ -55,6 +55,12 @@ func TestASwitchIsRefusedIfACallIsReopenedBehindIt(t *testing.T) {
 	if err := beginAfter(call.Decision{ID: "C-p1-1", State: call.Acknowledged, By: "lee"}); !errors.Is(err, ledger.ErrCallsCame) {
 		t.Fatalf("after a reopening: %v", err)
 	}
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "lee"}, noon))
+	d.Site = "p1"
+	if err := beginAfter(call.Decision{ID: "C-p1-1", State: call.Open, By: "staff"}); !errors.Is(err, ledger.ErrCallsCame) {
+		t.Fatalf("after a site's reopening, which quotes the call: %v", err)
+	}
+	d.Site = ""
 	if err := beginAfter(call.Decision{ID: "C-p1-2", State: call.Acknowledged, By: "lee"}); err != nil && !errors.Is(err, ledger.ErrNextOperation) {
 		t.Fatalf("after a decision on a call that goes along: %v", err)
 	}

@@ -230,8 +230,9 @@ func (l *Ledger) checkLateDecisions(b *Beginning) error {
 		if d := entry.Decision; d != nil && d.Notice == nil && !entry.Again && !wasDrill && n > b.Judged && n > entry.Basis+1 {
 			return ErrDecisionInDoubt
 		}
+		bringsNewCalls := !wasDrill && len(entry.Deliveries) > 0 // A quote may be of a call whose decisions stay behind.
 		for messageKey := range entry.MessageKeys {
-			goesAlong[messageKey] = goesAlong[messageKey] || !wasDrill
+			goesAlong[messageKey] = goesAlong[messageKey] || bringsNewCalls
 		}
 		for _, cover := range cmp.Or(entry.Decision, &call.Decision{}).Covers {
 			isLost := func(ref call.Ref) bool {
