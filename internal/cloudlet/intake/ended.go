@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"slices"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -11,10 +12,24 @@ import (
 
 // ifAnswered passes on an ended operation's report only if it has an answer.
 func (h *handler) ifAnswered(saved store.Saved, err error) (store.Saved, error) {
-	if err == nil && (h.Replies == nil || h.Replies.Box == nil || !h.Replies.WasAnswered(saved.Report.Origin.ID)) {
+	hasAnswer := func(version store.Saved) bool { return h.Replies.WasAnswered(version.Report.Origin.ID) }
+	if err == nil && (h.Replies == nil || h.Replies.Box == nil || !slices.ContainsFunc(h.endedVersions(saved), hasAnswer)) {
 		return store.Saved{}, store.ErrNotFound
 	}
 	return saved, err
+}
+
+// endedVersions returns such a report with those that it corrects, as far as they can be read, the oldest first.
+func (h *handler) endedVersions(newest store.Saved) []store.Saved {
+	versions := []store.Saved{newest}
+	for len(versions) < maxVersions {
+		earlier, err := h.Store.Ended(versions[0].Report.Corrects)
+		if err != nil {
+			break
+		}
+		versions = slices.Insert(versions, 0, earlier)
+	}
+	return versions
 }
 
 func (h *handler) isEnded(saved *store.Saved) bool {

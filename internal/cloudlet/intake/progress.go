@@ -37,7 +37,9 @@ type Replies struct {
 // progressOf says how far the newest words of a report's family have come.
 func (h *handler) progressOf(saved *store.Saved) (p page.Progress, err error) {
 	versions := []store.Saved{*saved}
-	if saved.Seq != 0 && !h.isEnded(saved) {
+	if h.isEnded(saved) {
+		versions = h.endedVersions(*saved)
+	} else if saved.Seq != 0 {
 		if versions, err = h.Store.Versions(*saved); err != nil {
 			return p, err
 		}
@@ -62,7 +64,7 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 		p.IsPossiblePlea = p.IsPossiblePlea || !p.IsCall && reader.Extract(r, reader.where.Site).PleaChance > 0
 	}
 	status := h.Replies.StatusOf(newest.Report.Origin.ID, origins)
-	if p.IsCall && !status.Left && h.Replies.HasLeft(newest.Seq) {
+	if p.IsCall && !status.Left && !h.isEnded(newest) && h.Replies.HasLeft(newest.Seq) {
 		status.Left = true
 		h.Replies.NoteLeft(newest.Report.Origin.ID)
 	}

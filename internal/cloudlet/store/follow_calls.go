@@ -248,7 +248,7 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		}
 		// The drill may have ended several operations ago.
 		deniesDrill := isOwed && (isDrill || k.ended.known.HeedsNoDrill(saved.Received)) && r.SaysNoDrill()
-		if isOwed && sort >= Word || deniesDrill {
+		if isOwed && (sort >= Word || k.real[call.SenderKey(r.Reporter)]) || deniesDrill {
 			k.kept[seq] = true
 		}
 		if !hasSender {
@@ -298,8 +298,9 @@ func (k *keeper) keepOverlooked() error {
 	if !k.Earlier {
 		return nil
 	}
+	wasClosed := k.ended.Settled.with(k.closed)
 	for _, seq := range slices.Concat(k.ended.Overlooked, k.Overlooked(k.Sent)) {
-		if saved, err := k.Get(seq); err == nil && k.ended.has(seq) && k.isReal(&saved) {
+		if saved, err := k.Get(seq); err == nil && k.ended.has(seq) && k.isReal(&saved) && !wasClosed.has(seq) {
 			k.overlooked[seq] = true
 		} else if err != nil && !errors.Is(err, ErrNotFound) {
 			return err

@@ -31,6 +31,8 @@ type Choice struct {
 	Counted map[string]uint64
 	// UnheardSince gives, by cloudlet, the time from which it may lack the answers, and have words that the hubs lack.
 	UnheardSince map[string]time.Time
+	// AnyWordMayWait is for a backup, of which that is not known.
+	AnyWordMayWait bool
 }
 
 // Unfinished is what the next operation needs of this one's calls.
@@ -45,7 +47,7 @@ type Unfinished struct {
 	Stubs  map[string]call.Stubs
 	Wanted []uint64
 	// Closed are as in a ledger.Beginning. Unsent gives, by their first cloudlets, the origins of those that
-	// have come only by another way, or are not yet counted.
+	// have come only by another way, may be read again, or are not yet counted.
 	Closed []uint64
 	Unsent map[string]call.Stubs
 	// RealCallers are as in an operation.Handover.
@@ -116,7 +118,6 @@ func (x index) unfinished(choice Choice) Unfinished {
 		}
 	}
 	holders := c.holders(u.Cursors)
-	u.RealCallers = c.realCallers()
 	u.decisions, u.texted = c.decisions(holders)
 	c.listLeftBehind(&u, choice)
 	c.listOwedAnswers(&u, choice.UnheardSince)
@@ -237,9 +238,8 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		}
 		isLeft := len(m.Marks) > 0 && !c.taken[m.Key]
 		all.note(m, isLeft && !choice.OnlyDoubtful && (c.isReal == nil || c.isReal(m.Producer, &m.Call)))
-		if c.isReal == nil && !goesAlong[m.Sender()] {
-			formers.note(m)
-		}
+		u.RealCallers = append(u.RealCallers, c.realSendersOf(m)...)
+		formers.note(m, !c.taken[m.Key])
 		imports.note(c.index, m, isLeft)
 		if !isLeft {
 			continue
@@ -250,13 +250,18 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		if !wasSent || MayReadAgain(cursor) || isCallersWord {
 			u.Closed = append(u.Closed, m.Key)
 		}
-		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || isKnown && m.Seq > through) {
+		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || MayReadAgain(cursor) || isKnown && m.Seq > through) {
 			for _, origin := range originsOf(&m.Call) {
 				u.Unsent[origin.Producer] = append(u.Unsent[origin.Producer], call.Stub{Origin: origin})
 			}
 		}
 	}
-	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice.UnheardSince)
+	u.RealCallers = slices.Compact(slices.Sorted(slices.Values(u.RealCallers)))
+	maps.DeleteFunc(formers, func(sender uint64, _ *formerCaller) bool {
+		_, isReal := slices.BinarySearch(u.RealCallers, sender)
+		return c.isReal != nil && !isReal
+	})
+	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice)
 	if c.isReal == nil && !choice.ForADrill && !choice.OnlyDoubtful { // A drill may replay any file, and its rows may be real the next time.
 		u.ids.Imports = c.encodeImports(imports)
 	}

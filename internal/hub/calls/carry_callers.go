@@ -14,7 +14,7 @@ import (
 // So the next operation remembers such callers, by their hashed keys, for the sake of what they wrote before the switch. When one of
 // those words comes, the leader recalls the closed call (recall.go), and the word reopens it by the usual rules.
 
-// formerCaller is one whose calls were all closed when an operation ended.
+// formerCaller is one whose closed call or possible plea has stayed with an ended operation.
 type formerCaller struct {
 	Sender uint64
 	// What they wrote between From and Until goes with those calls. Switched is when the next operation began. All are Unix milliseconds.
@@ -42,7 +42,7 @@ func (f *formerCaller) hadAt(cloudlet string) int {
 // formerCallers gathers them by sender, from the messages of the operation that ends.
 type formerCallers map[uint64]*formerCaller
 
-func (all formerCallers) note(m *message) {
+func (all formerCallers) note(m *message, staysBehind bool) {
 	sender, at := call.SenderKey(m.Reporter), milliOf(m.Received)
 	if sender == 0 {
 		return
@@ -58,7 +58,7 @@ func (all formerCallers) note(m *message) {
 			f.Had = append(f.Had, lastHad{cloudlet, at})
 		}
 	}
-	if m.Says != call.Danger {
+	if !staysBehind || m.Says != call.Danger && !call.IsDoubt(m.Kind) {
 		return
 	}
 	if from := milliOf(m.Received.Add(-call.LeadIn)); f.Until == 0 || from < f.From {
@@ -71,11 +71,13 @@ func (all formerCallers) note(m *message) {
 }
 
 // encodeFormers packs those whose words may wait at some cloudlet, with the ones that this operation has taken over.
-func (x index) encodeFormers(own formerCallers, unheardSince map[string]time.Time) (w wire.Writer) {
-	if len(unheardSince) == 0 {
+func (x index) encodeFormers(own formerCallers, choice Choice) (w wire.Writer) {
+	var since uint64
+	if len(choice.UnheardSince) > 0 {
+		since = milliOf(slices.MinFunc(slices.Collect(maps.Values(choice.UnheardSince)), time.Time.Compare).Add(-call.LeadIn))
+	} else if !choice.AnyWordMayWait {
 		return nil
 	}
-	since := milliOf(slices.MinFunc(slices.Collect(maps.Values(unheardSince)), time.Time.Compare).Add(-call.LeadIn))
 	add := func(f *formerCaller) {
 		if f.Until > since {
 			lend(f.code, func(encoded []byte) { w.Bytes(encoded) })
@@ -144,17 +146,9 @@ func (x index) formersNamed(writer call.Writer, bits int, since time.Time, cloud
 	return found
 }
 
-// meetFormer has a new message's closed call recalled, unless it is that call, or a plea that gives its own address.
+// meetFormer has the closed calls recalled that a new message may go with.
 func (s *sorter) meetFormer(m *message) {
-	if !m.Received.Before(s.head.Restored) {
-		return
-	}
-	for _, f := range s.formersOf(m) {
-		switch wasClosed, isPlea := s.hasPast(closedBit(m.Origin)), m.Says == call.Danger; {
-		case wasClosed && isPlea:
-			s.put(f.key(), nil)
-		case !wasClosed && (!isPlea || m.House == ""):
-			s.put(key(recallsTable, m.Key), []byte{1})
-		}
+	if m.Received.Before(s.head.Restored) && !s.hasPast(closedBit(m.Origin)) && len(s.formersOf(m)) > 0 {
+		s.put(key(recallsTable, m.Key), []byte{1})
 	}
 }

@@ -148,20 +148,17 @@ func (c *cargo) loads() (all [][]*message) {
 	return all
 }
 
-// realCallers returns, rising, the senders of what is taken from a drill who have written a real message.
-func (c *cargo) realCallers() (senders []uint64) {
-	if c.isReal == nil {
+// realSendersOf returns those of a drill's message, if that is real.
+func (c *cargo) realSendersOf(m *message) (senders []uint64) {
+	if c.isReal == nil || !c.isReal(m.Producer, &m.Call) {
 		return nil
 	}
-	for messageKey := range c.taken {
-		for _, id := range c.message(messageKey).Threads {
-			if sender := c.thread(id).Sender; sender != 0 && c.proofOf(id) != nil {
-				senders = append(senders, sender)
-			}
+	for _, id := range m.Threads {
+		if sender := c.thread(id).Sender; sender != 0 {
+			senders = append(senders, sender)
 		}
 	}
-	slices.Sort(senders)
-	return slices.Compact(senders)
+	return senders
 }
 
 func (c *cargo) takeRow(number uint64) {

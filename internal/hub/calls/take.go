@@ -51,6 +51,7 @@ func (c *Collector) subscribe(ctx context.Context, cloudlet string, link *dispat
 	}
 	t.before = call.Batch{Through: cursor.Marks[0], Top: cursor.Top}
 	if link.Plain {
+		cursor.Earlier = 0 // It looks back once it runs this release. Until then it would send the calls of an operation that it cannot leave.
 		link.Subscribe(lifeline.Pack(lifeline.Question{Cursor: cursor, TellsCallers: true}), t.takePlain, ended)
 	} else {
 		link.Subscribe(cursor.Encode(), t.take, ended)

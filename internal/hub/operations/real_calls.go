@@ -153,6 +153,7 @@ func (s *Service) beginningAgain(ctx context.Context) ledger.Beginning {
 	for j := i + 1; j < len(list); j++ { // A drill follows a real operation only once every call is closed.
 		choice.OnlyDoubtful = choice.OnlyDoubtful || list[j].Drill && !list[j-1].Drill
 	}
+	choice.AnyWordMayWait = !choice.ForADrill && !choice.OnlyDoubtful
 	left, err := s.Calls.Unfinished(ctx, choice)
 	for ; errors.Is(err, calls.ErrBehind) && sleep.For(ctx, firstPause); left, err = s.Calls.Unfinished(ctx, choice) {
 	}

@@ -73,7 +73,7 @@ type Handover struct {
 	Hash  uint64      `json:"hash,omitempty"`
 	// Carried are the messages of the calls that go on in the next operation.
 	Carried []uint64 `json:"carried,omitempty"`
-	// RealCallers has the keys, rising, of the senders whose calls go on from a drill. They are the same for all cloudlets.
+	// RealCallers has the keys, rising, of a drill's senders who are no actors, whether or not their calls go on. They are the same for all cloudlets.
 	RealCallers []uint64 `json:"real_callers,omitempty"`
 	// Unfetched gives the origins of those that go on too, and whose texts the hubs lack: possible pleas, and calls that travelled as a count.
 	Unfetched call.Stubs `json:"unfetched,omitempty"`
