@@ -17,13 +17,14 @@ func TestAClosedCallsAnswerIsShownAfterASwitchUntilThePurge(t *testing.T) {
 	h, hers, his := c.Config.Handler.(*handler), c.phone("192.0.2.1"), c.phone("192.0.2.2")
 	answered, unanswered := hers.send(hers.open("/"), "text", "We are trapped at 30 Ash Street"), his.send(his.open("/"), "text", "We are trapped at 40 Oak Avenue")
 	c.answerTheFirst(t)
+	answered = hers.send(answered, "text", "We are trapped at 31 Ash Street")
 	codeOf := func(seq uint64) string { saved, _ := c.store.Get(seq); return h.codeOf(seq, saved.Report.Origin.ID) }
-	codes := []string{codeOf(1), codeOf(2)}
+	codes := []string{codeOf(3), codeOf(2)}
 
 	err := c.store.SetClock(time.Now(), time.Now(), 0)
 	now, _ := c.store.Now()
-	next, handover := operation.ID(now.UnixMilli()+2), operation.Handover{Counted: 2, Sent: 2, Cut: 2}
-	handover.Hash, _ = c.store.Hash(2)
+	next, handover := operation.ID(now.UnixMilli()+2), operation.Handover{Counted: 3, Sent: 3, Cut: 3}
+	handover.Hash, _ = c.store.Hash(3)
 	order := operation.Order{List: operation.List{{}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: handover}}
 	err = errors.Join(err, c.store.Follow(t.Context(), order, store.Reader{}))
 	none := func(report.OriginID) bool { return false }

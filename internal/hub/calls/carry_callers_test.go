@@ -43,6 +43,46 @@ func openHouses(x *draftIndex) (houses []string) {
 	return houses
 }
 
+func TestARealCallerIsKnownAfterADrillAlthoughHerCallIsClosed(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	drill := newDraftIndex(db)
+	drill.close(drill.plead(1, 1, "ana", "#1 oak"))
+	drill.close(drill.plead(2, 1, "actor", "#2 oak"))
+	left := drill.unfinished(Choice{IsReal: func(_ string, c *call.Call) bool { return c.Seq == 1 }})
+	if !slices.Equal(left.RealCallers, []uint64{call.SenderKey("ana")}) {
+		t.Errorf("the real callers are %v", left.RealCallers)
+	}
+}
+
+func TestALateWordRecallsItsCallWhateverElseItsSenderHas(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	for name, prepare := range map[string]func(*draftIndex, *call.Call){
+		"an open row": func(x *draftIndex, _ *call.Call) {
+			x.plead(1, 1, "ana", "#77 oak")
+			x.close(x.plead(2, 1, "ana", "#25 ash"))
+		},
+		"an address in the word": func(x *draftIndex, word *call.Call) {
+			x.close(x.plead(1, 1, "ana", ""))
+			word.Says, word.House = call.Danger, "#25 ash"
+		},
+		"only a possible plea": func(x *draftIndex, _ *call.Call) {
+			x.take(deliveryOf(line(1, 0, 0, "I feel dizzy", func(c *call.Call) { c.Says, c.Kind, c.PleaChance = call.FollowUp, call.DoubtfulKind, 1 }), time.Time{}))
+			x.close(x.rows()[0])
+		},
+	} {
+		ended, switched := newDraftIndex(db), noon.Add(2*time.Hour)
+		word := call.Call{Seq: 1, Origin: report.OriginID{Producer: "p2", Boot: 1, Counter: 1}, Received: noon.Add(time.Hour), Reporter: "ana", Says: call.FollowUp}
+		word.Key = call.KeyOf(word.Origin)
+		prepare(ended, &word)
+		next := ended.switchedAt(db, switched)
+		if next.take(deliveryOf(word, switched)); !next.isAskedFor(&word) || len(next.recalls()) != 1 {
+			t.Errorf("with %s, the hubs recall %+v", name, next.recalls())
+		}
+	}
+}
+
 func TestAWordThatWaitsAcrossSwitchesOpensWhatItWouldHaveOpened(t *testing.T) {
 	db := check(openStore(t.TempDir()))
 	defer db.Close()

@@ -24,17 +24,16 @@ const (
 
 // Purge has an ended operation deleted everywhere. It is safe to repeat.
 func (s *Service) Purge(ctx context.Context, as *ledger.Ledger, o operation.Operation, by string) error {
-	var err error
 	if s.hasEnded(o) && !o.IsPurged() {
 		if o.Drill {
-			err = s.awaitDenials(ctx, o)
+			if err := s.awaitDenials(ctx, o); err != nil {
+				return err
+			}
 		}
-		if err == nil {
-			err = s.awaitRecall(ctx, o)
+		// A real operation has only closed calls to give, and one that cannot be read must still be purged.
+		if !s.awaitRecalls(ctx, func(from operation.Operation) bool { return from.ID == o.ID }) && o.Drill {
+			return fmt.Errorf("%w: the hubs are still looking for real callers in that drill; try again in a minute", ledger.ErrUnavailable)
 		}
-	}
-	if err != nil {
-		return err
 	}
 	return as.Purge(o.ID, by, s.Clock.Now())
 }

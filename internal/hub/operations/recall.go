@@ -3,8 +3,8 @@ package operations
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,20 +67,18 @@ func (s *Service) sourcesOf(r calls.Recall) (all []operation.Operation) {
 	return slices.DeleteFunc(all, func(o operation.Operation) bool { return !s.hasEnded(o) })
 }
 
-// awaitRecall returns once no message that the hubs have needs an operation any more.
-func (s *Service) awaitRecall(ctx context.Context, ended operation.Operation) error {
+// awaitRecalls reports whether the hubs soon have no message that needs one of some operations.
+func (s *Service) awaitRecalls(ctx context.Context, from func(operation.Operation) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
-	needsIt := func(r calls.Recall) bool {
-		return slices.ContainsFunc(s.sourcesOf(r), func(o operation.Operation) bool { return o.ID == ended.ID })
-	}
+	needsIt := func(r calls.Recall) bool { return slices.ContainsFunc(s.sourcesOf(r), from) }
 	for {
 		failure := s.Calls.CatchUp(ctx, calls.Patience)
 		if recalls, _, err := s.Calls.Recalls(); errors.Join(err, failure) == nil && !slices.ContainsFunc(recalls, needsIt) {
-			return nil
+			return true
 		}
 		if !sleep.For(ctx, firstPause) {
-			return fmt.Errorf("%w: the hubs are still looking for real callers in that operation; try again in a minute", ledger.ErrUnavailable)
+			return false
 		}
 	}
 }
@@ -93,16 +91,19 @@ func (s *Service) recall(ctx context.Context, recalls []calls.Recall) error {
 			ended.release()
 		}
 	}()
+	unreadable := map[operation.ID]error{} // One of those holds up no other.
+next:
 	for _, r := range recalls {
 		sources := s.sourcesOf(r)
-		if len(sources) == 0 {
+		if len(sources) == 0 || slices.ContainsFunc(sources, func(o operation.Operation) bool { return unreadable[o.ID] != nil }) {
 			continue
 		}
 		e := &call.Entry{Recalls: []uint64{r.Key}}
 		for _, ended := range sources {
 			left, err := s.leftIn(ctx, ended, open, r)
 			if err != nil && !errors.Is(err, ledger.ErrNoRecord) {
-				return err
+				unreadable[ended.ID] = err
+				continue next
 			}
 			if ended.Drill || len(left.Quotes) > 0 {
 				if err := s.Ledger.Fetch(fetchOf(ended, r, left), s.Clock.Now()); err != nil {
@@ -116,7 +117,7 @@ func (s *Service) recall(ctx context.Context, recalls []calls.Recall) error {
 			return err
 		}
 	}
-	return nil
+	return errors.Join(slices.Collect(maps.Values(unreadable))...)
 }
 
 func fetchOf(ended operation.Operation, r calls.Recall, left calls.Left) operation.Fetch {
