@@ -36,6 +36,20 @@ Messages and names from after the switch cost one comparison of times. The hashe
 - The recalled call was first closed "in 1970", as a bundle's copy had been. The property test found that a word over three hours after the call then joined nothing. The closing now has the time of the switch.
 - A restore that loses the recall would have left the call at its cloudlet, which took it for sent. A denial comes again by itself, and a word may not. The cloudlet now sends such a call.
 
+## What a model tester found
+
+The first version tried to recall as little as it could, and each saving was a hole. The first row's script is `late_word`.
+
+| Find | Cause | Now |
+|---|---|---|
+| No call came back if the word gave an address, if its sender had an open row too, or if the call was a possible plea. A call that its own cloudlet sent again lacked an address from another | Those cases were left out on purpose | Any new message from before the switch recalls its sender's closed rows. One that it does not reopen stays closed, and outlasts the purge |
+| A restore across the switch forgot the callers | A backup knows nothing of who was away | It remembers them all |
+| A real operation with one bad bit could never be purged (`damaged_ended`). That came with this design | The purge waited for a recall that always failed | It waits 12 s, and goes on. A drill's still refuses |
+| A second switch dropped up to 37 of 150 recalls that were owed (`many_words`) | They are not carried | A switch waits up to 12 s for them |
+| A corrected call's receipt gave 404 (`corrected_receipt`) | Its answer was to the first version | The receipt follows the corrections back |
+
+Not tried: a word that waits as a drill begins, whose call would make an actor real, and the reopened call's team and notes.
+
 ## What is not brought back
 
 A site's decision in a drill is dropped if its caller turns out to be real only after that site has followed the switch. So are the hubs' own. Whoever made it saw an actor's call, so its team may be one of the drill's, and nothing in the decision tells. The call comes back open and without a team, which is the safe side.
