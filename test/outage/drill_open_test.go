@@ -58,5 +58,5 @@ func TestADrillMistakesNoActorAndCostsNoRealCallerAnything(t *testing.T) {
 	r.call(report.Report{Reporter: "ana", Text: report.NoDrill})
 	r.wantText("/v1/calls/"+ana, "30 Ash Street")
 	r.settled()
-	knownbug.Sometimes(t, "late-denial-loses-a-sites-decision", errorIf(get[calls.Row](r, "/v1/calls/"+ana).Owner == "", "Ana's row has no team"))
+	knownbug.Sometimes(t, "late-denial-loses-its-decisions", errorIf(get[calls.Row](r, "/v1/calls/"+ana).Owner == "", "Ana's row has no team"))
 }
