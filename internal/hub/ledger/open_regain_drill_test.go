@@ -25,15 +25,16 @@ func TestARealCallThatPartedHubsBringIntoADrillComesFirst(t *testing.T) {
 		s.begin(true, keptSide)
 		drill := s.on(keptSide)
 		must(drill.Regain(s.ledgers[lostSide]))
+		var held []*call.Quote
 		for n := range drill.CallEntries() {
-			for _, q := range must(drill.CallEntry(n + 1)).Messages() {
-				if q.Plight.Signs&plight.NoDrill == 0 {
-					return errors.New("the plea waits among the actors'")
-				}
-				return nil
-			}
+			held = append(held, must(drill.CallEntry(n+1)).Messages()...)
 		}
-		t.Fatal("the plea is lost")
+		if len(held) != 1 {
+			t.Fatalf("the drill has %d messages", len(held))
+		}
+		if held[0].Plight.Signs&plight.NoDrill == 0 {
+			return errors.New("the plea waits among the actors'")
+		}
 		return nil
 	}
 	orFail(t, lacksTheSign(plight.NoDrill))
