@@ -8,7 +8,7 @@ Every open bug is to have a test that shows it. At e18de01c, about 70 entries of
 
 A model took the entries one by one. Each new test has a control that must pass, and differs from the marked case in the one thing that the entry names. None waits for a time on the real clock.
 
-The other way was to replay each tester's script on real processes. Those take tens of seconds each, and depend on the machine's load.
+The other way was to replay each tester's script on real processes. Those take tens of seconds each, and depend on the machine's load. Four bugs of switches need a cluster all the same. As four tests they cost 23 CPU-s, so three now share one drill.
 
 ## What the tests corrected
 
@@ -35,6 +35,8 @@ Three entries were among the cases that crest cannot tell apart, although a fix 
 | The last of 64 rankings on demand | With 12 cloudlets on 64 kbps and 3,000 reports, all took under 5 s, and that test took 11 s. |
 | A frozen process exceeds its budget | It needs the kernel's TCP and the real clock. |
 | A caller's message at another cloudlet waits 30 or 90 s | A test would only repeat the constants of its pace. |
+| A real caller is told of the exercise by another cloudlet's number | At that cloudlet the texts are an actor's. Only two gateways and a hub would show the difference. |
+| A switch delays a ranking and calls | The time is that of restarting real processes. |
 | Back loses the last second's typing | It needs a browser whose renderer is stopped at one moment. |
 | Those that were seen once | Nobody knows their trigger. |
 | Two clusters run | It needs real processes, and [no fix can exist](bugs/bug-two-clusters.md). |
