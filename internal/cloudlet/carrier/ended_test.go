@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -12,17 +13,35 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestACloudletOwnsUpToTheReportsOfAnEndedOperation(t *testing.T) {
+// switchedLog has three reports. The ended operation has counted the first two, and the second goes on for its call.
+func switchedLog(t *testing.T) (_ *store.Store, first report.OriginID) {
 	log, fire := openLog(t), report.Report{Text: "Fire"}
 	must(t, log.SetClock(time.Now().Add(-time.Hour), time.Now(), 0))
 	own := log.SaveAll(t.Context(), slices.Repeat([]store.Submission{{Report: &fire}}, 3))
-	next, h := operation.ID(time.Now().Add(-time.Minute).UnixMilli()), operation.Handover{Counted: 2, Cut: 2, Sent: 3, NoneAway: true}
+	next, h := operation.ID(time.Now().Add(-time.Minute).UnixMilli()), operation.Handover{Counted: 2, Cut: 2, Sent: 3, Carried: []uint64{2}, NoneAway: true}
 	h.Hash, _ = log.Hash(2)
 	must(t, log.SetClock(time.Now(), time.Now(), 0))
 	reader := store.Reader{Sort: func(*report.Report) (plain store.Sort) { return plain }, House: func(*report.Report) string { return "" }}
 	must(t, log.Follow(t.Context(), operation.Order{List: operation.List{{}, {ID: next}}, Handovers: map[operation.ID]operation.Handover{next: h}}, reader))
-	all := report.Runs{{First: own[0].Origin, Count: 3}}
+	return log, own[0].Origin
+}
+
+func TestACloudletOwnsUpToTheReportsOfAnEndedOperation(t *testing.T) {
+	log, first := switchedLog(t)
+	all := report.Runs{{First: first, Count: 3}}
 	if got, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Own: all}); !log.IsOfAnEndedOperation(1) || !slices.Equal(got.Held, all) {
 		t.Errorf("it holds %v, %v", got.Held, err)
+	}
+}
+
+func TestAnExportSaysWhichReportsCountedInAnEndedOperation(t *testing.T) {
+	log, _ := switchedLog(t)
+	counts := map[uint64]bool{}
+	must(t, Export(t.Context(), log, rules.Default(), func(line *Line) error {
+		counts[line.Seq] = rules.Default().Counts(line.Producer, &line.Report)
+		return nil
+	}))
+	if !maps.Equal(counts, map[uint64]bool{2: false, 3: true}) {
+		t.Errorf("by their seqs, its lines count so: %v", counts)
 	}
 }

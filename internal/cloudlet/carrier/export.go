@@ -173,6 +173,7 @@ func (e *exporter) line(saved exported) *Line {
 		Report: saved.Report, Producer: e.producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 	}}
 	line.Seen = e.replies.StatusOf(line.Origin.ID, nil).Seen
+	line.CountedElsewhere = line.CountedElsewhere || saved.IsKept // It is here only for its call.
 	line.Format = 0 // It only serves retries at this cloudlet.
 	if saved.Received.IsZero() {
 		line.Received = e.began

@@ -45,7 +45,11 @@ func (s *Service) API() api.Bundles {
 		if s.Router.Links() != nil || s.Router.Network == nil {
 			return s.carry(ctx, lines)
 		}
-		return carryByLeader.Await(ctx, s.Router.Network, s.Router.Leader(), lines)
+		leader := s.Router.Leader()
+		if leader == "" {
+			return carrier.Tally{}, edge.ErrNoLeader
+		}
+		return carryByLeader.Await(ctx, s.Router.Network, leader, lines)
 	}}
 }
 

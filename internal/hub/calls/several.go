@@ -62,7 +62,9 @@ func (r *Register) ruleOnAll(ctx context.Context, d call.Decision, rows []call.S
 }
 
 func (x index) coverage(d *call.Decision, rows []call.Sight) (covered, spared []string) {
-	covered, spared = []string{d.ID}, []string{}
+	if covered, spared = []string{}, []string{}; d.ID != "" { // One that a switch has carried names no row.
+		covered = append(covered, d.ID)
+	}
 	for _, seen := range rows {
 		r := x.rowByID(hashOf(seen.ID))
 		named := r != nil && r.ID == seen.ID && r.has(d.Key)
