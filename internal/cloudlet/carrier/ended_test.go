@@ -45,3 +45,17 @@ func TestAnExportSaysWhichReportsCountedInAnEndedOperation(t *testing.T) {
 		t.Errorf("by their seqs, its lines count so: %v", counts)
 	}
 }
+
+func TestTheHubIsAskedAboutCopiesFromBeforeASwitchThatHaveYetToLapse(t *testing.T) {
+	log, _ := switchedLog(t)
+	s := rules.Default().Settings
+	operations, _ := log.Operations()
+	began := s.EpochOf(operations.Running().ID.Time())
+	for n, saved := range []int64{began - 1, began} {
+		carry(t, log, uint64(n+1), report.Report{Text: "Fire", LapsesAt: s.End(saved + int64(s.Window) - 1)})
+	}
+	got, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{})
+	if len(got.Doubts) != 1 || got.Doubts[0].Epoch != began-1 || got.Doubts[0].Hash == 0 || got.Doubts[0].Copies.Has(fromP0(2)) || got.Held.Count() != 2 {
+		t.Errorf("it answers %+v, %v", got, err)
+	}
+}

@@ -112,7 +112,9 @@ func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan ti
 	if known {
 		h.lapses.advance(now, h.rules(), h.log.Producer())
 	}
-	answer := holding.Answer{Held: h.copies.Without(h.lapses.past), Doubts: h.lapses.doubts, Returns: h.returns.inWindow(settings.EpochOf(now), settings)}
+	answer := holding.Answer{Held: h.copies.Without(h.lapses.past), Returns: h.returns.inWindow(settings.EpochOf(now), settings)}
+	operations, _ := h.log.Operations()
+	answer.Doubts = h.lapses.doubtsAfter(operations.Running().ID.Time(), settings)
 	for _, bounds := range asked {
 		for _, run := range h.own.Within(bounds) {
 			answer.Held.AddRun(run)

@@ -69,6 +69,20 @@ func (l *lapses) advance(now time.Time, r *rules.Rules, here string) {
 	}
 }
 
+// doubtsAfter adds the copies that have yet to lapse, and were first saved before an operation began.
+// Those count no more if an ended one has counted them. No cut has the hash that they are given, so a ranking of the running one ends nothing.
+func (l *lapses) doubtsAfter(began time.Time, s rules.Settings) []holding.Doubt {
+	const noCutsHash = 1
+	all := slices.Clip(l.doubts)
+	for _, when := range slices.SortedFunc(maps.Keys(l.coming), lapse.compare) {
+		if doubt := when.doubtOf(slices.Clone(l.coming[when]), s); doubt.Epoch < s.EpochOf(began) {
+			doubt.Hash = noCutsHash
+			all = append(all, doubt)
+		}
+	}
+	return all
+}
+
 // next returns a channel that fires when more copies may have lapsed, or nil if none can.
 func (l *lapses) next(now time.Time, s rules.Settings) <-chan time.Time {
 	if len(l.coming) == 0 {
