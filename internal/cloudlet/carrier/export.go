@@ -174,7 +174,7 @@ func (e *exporter) line(saved exported) *Line {
 	}}
 	line.Seen = e.replies.StatusOf(line.Origin.ID, nil).Seen
 	line.CountedElsewhere = line.CountedElsewhere || saved.IsKept // It is here only for its call.
-	line.Format = 0 // It only serves retries at this cloudlet.
+	line.Format = 0                                               // It only serves retries at this cloudlet.
 	if saved.Received.IsZero() {
 		line.Received = e.began
 	}
