@@ -194,6 +194,19 @@ func TestAReopenedCallsPushNamesItsSceneAndTheTeamThere(t *testing.T) {
 	}
 }
 
+func TestThanksPushNoNeighbourOfATeam(t *testing.T) {
+	d := newDispatcher(newHub(t))
+	d.Call("p0", pleaAt(1, "ana", 10), pleaAt(2, "ben", 10), pleaAt(3, "cy", 10))
+	d.do(http.MethodPost, "/v1/calls/C-p0-2", `{"by": "Ruiz", "state": "closed"}`)
+	d.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "Ruiz", "state": "acknowledged", "owner": "Boat 3"}`)
+	thanks := pleaAt(4, "ben", 10)
+	thanks.Says, thanks.Plight, thanks.Text = call.AllClear, plight.Plight{}, "We are safe now, thank you"
+	d.Call("p0", thanks)
+	if pushed := d.look(); len(pushed) > 0 {
+		t.Errorf("it pushed %v", pushed)
+	}
+}
+
 func TestAFloodIsNotPushedAndTheGravestGoesFirst(t *testing.T) {
 	d := newDispatcher(newHub(t))
 	trapped, prank, dying := pleaAt(1, "ana", 10), pleaAt(2, "prank", 11), pleaAt(3, "ben", 12)

@@ -3,7 +3,7 @@
 // A webhook is a token with an address, so it sees what a token of its role and districts would, and ends when that
 // is revoked. For each, one goroutine fills its queue in the ledger, some send from it (send.go), and one notes what was taken.
 //
-// A push has the scene as in /v1/scenes, but only with the calls that no team has; or a district's `id` and `name`, the `epoch` and the
+// A push has the scene as in /v1/scenes, or only its reopened calls if it has a team; or a district's `id` and `name`, the `epoch` and the
 // `missing` cloudlets; or an event without its area and photos, with the ranking's `epoch` and `complete`. It is as it was at `timestamp`.
 // A district's webhook gets only that district's scenes and darkness, and the events of its own ranking.
 //

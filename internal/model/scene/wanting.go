@@ -7,14 +7,14 @@ import (
 )
 
 // Unattended returns what wants a team, or nil. That is the whole scene if nobody has it.
-// A team is taken to see to all who are there, unless one whose call was closed has written again. Then it is the calls that no team has.
+// A team is taken to see to all who are there, unless one whose call was closed has written again. Then it is those callers.
 func (s *Scene) Unattended() *Scene {
 	if !slices.ContainsFunc(s.Members, (*Member).hasTeam) {
 		return s
 	} else if !slices.ContainsFunc(s.Members, (*Member).isBackUnseen) {
 		return nil
 	}
-	return newScene(slices.DeleteFunc(slices.Clone(s.Members), (*Member).hasTeam))
+	return newScene(slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return !m.isBackUnseen() }))
 }
 
 // A team that had a call before its closing has left, unless a commander has since seen that it is open again.
