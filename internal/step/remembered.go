@@ -16,8 +16,6 @@ type Remembered struct {
 	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
 	// LastLost is the highest epoch that they ranked.
 	LastLost int64 `json:"last_lost,omitempty"`
-	// Merged gives, for an event that was merged away, the one of the Events that took it in.
-	Merged map[catalog.ID]catalog.ID `json:"merged,omitempty"`
 }
 
 // mostRetired is how many of the register's events a witness keeps, beside the catalog's own.
@@ -45,13 +43,13 @@ func (r Remembered) Beyond(kept *catalog.Catalog) Remembered {
 
 // Join returns what either remembers.
 func (r Remembered) Join(other Remembered) Remembered {
-	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil), max(r.LastLost, other.LastLost), withMerged(r.Merged, other.Merged)}
+	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil), max(r.LastLost, other.LastLost)}
 }
 
 // Remember returns the state of a new incarnation, with what is remembered.
 func Remember(reborn *State, r Remembered) *State {
 	state, known := *reborn, *reborn.Catalog
-	state.Catalog, known.Faded, known.Merged = &known, withEvents(known.Faded, r.Events), withMerged(known.Merged, r.Merged)
+	state.Catalog, known.Faded = &known, withEvents(known.Faded, r.Events)
 	state.RankedUntil, state.LastLost = withEpochs(state.RankedUntil, r.RankedUntil), max(state.LastLost, r.LastLost)
 	return &state
 }
@@ -60,15 +58,6 @@ func withEvents(events, more []catalog.Event) []catalog.Event {
 	all := slices.Concat(events, more)
 	slices.SortStableFunc(all, func(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(all, func(a, b catalog.Event) bool { return a.ID == b.ID })
-}
-
-func withMerged(merged, more map[catalog.ID]catalog.ID) map[catalog.ID]catalog.ID {
-	if len(more) == 0 {
-		return merged
-	}
-	all := maps.Clone(more)
-	maps.Copy(all, merged)
-	return all
 }
 
 func withEpochs(epochs, more map[catalog.ID]int64) map[catalog.ID]int64 {

@@ -15,12 +15,16 @@
 - **Cause:** Only the whole's event was remembered, and a handling had no room for several teams.
 - **Fix:** Each part that only a ruling holds goes along under its own ID, with the whole's history and a note that names the whole. The last handling keeps the pairs of owner and ticket.
 - **Wrong at first:** A second switch flattened the pairs again, since the joined names were equal. The test showed that.
-- **Left at first:** The parts were separate incidents, and merging them again showed each note twice. An ID that crest itself had merged away led nowhere.
 
-## The merge ended at the switch
+## A failed attempt: carrying the merge
 
-- **Fix:** The next operation begins with a `merge` ruling for each pair that the newest rulings join, by "crest". Its first step carries that out like any other, since a ruling may name faded events, and a commander can undo it. The handlings name all of the incident's IDs, so each stands once in the history. The IDs that crest had merged away go along with the remembered events.
-- **Not chosen:** Putting the merge straight into the first catalog. The verifier and a restore would each need that order too, and the ruling already reaches both.
-- **Wrong at first:** The pairs came from the catalog, so a merge that a commander had just undone or split, before any step, would have come back. They now come from the rulings in force.
-- **Cost:** The parts show as two incidents until the new operation's first ranking, which announces the merge again. If neither is reported by then, the lower ID survives. A second switch before that ranking shows the notes twice.
-- **Tests:** `outage.TestAMergedIncidentStaysOneWithItsTeamsAcrossASwitch`, `ledger.TestEachIDOfACarriedIncidentLeadsToItAndItsMergeIsRuledAgain`, `TestASwitchJoinsNothingThatACommanderHasJustParted`. The tester's script is right.
+The parts are separate incidents until they are merged again, which is `merge-ends-at-a-switch`.
+
+"Carry an incident's merges and former IDs across a switch" began the next operation with a `merge` ruling for each pair. The handlings named all of the incident's IDs, so each stood once in the history, and the IDs that crest had merged away went along. The marked test and the first tester's script passed. A second model tester then showed two worse faults on real processes:
+
+- The first step chose the survivor anew. With no reports yet that is the lower ID, so a large event could take a small part's ID and title.
+- Until that step, up to an epoch, the incident was two. A commander who closed one found it `assigned` again after the merge, and a new team was added to the old one instead of replacing it. The new test had waited for the first ranking, and so hid this.
+
+It was undone, since two incidents that both show the teams mislead less than a decision that does not hold.
+
+The next attempt should put the merge's order into the first catalog, with its survivor first. That alone is not enough: an incident's replay learns of merges only from announcements, so by reading a `resolve` would close just one part. The switch must hand it those too.

@@ -68,7 +68,7 @@ type beganFact struct {
 	// Ended is the operation whose record lies in the volumes after the last one's, through the one that ends with this fact.
 	Ended operation.ID        `json:"ended"`
 	Used  ranking.Incarnation `json:"used"`
-	// Places are the rulings that add to the gazetteer, and then the merges of the incidents that it takes over.
+	// Places are the rulings that add to the gazetteer.
 	Places []rules.Ruling `json:"places,omitempty"`
 	// Former, unless nil, has the next operation keep the versions of the rules that cloudlets may still read by.
 	Former *formerRules `json:"former,omitempty"`
