@@ -9,3 +9,6 @@
 - **Tests:** `feature.TestATownThatAStoryOnlyMentionsMovesNoCallFromHere` and `feature.TestAPinPlacesTheStreetOrBuildingThatBeatsTheTick`.
 
 **A third tester** showed that "My dad collapsed after being trapped in Hammond" still moved 46 km. A town now moves a ticked call only after "is" or "are" and a word of trouble, with no trouble or such verb before them. The test has four more texts. No tester has tried that.
+
+**A fourth tester** moved "My son has no pulse the ambulance is stranded in Hammond" by 46 km (`here_moves_to_the_ambulance`). The rule listed what must not come before the town, and "no pulse" has no word of trouble.
+It now lists what may be in the whole story: cries, some persons, "is" or "are", a word of trouble and the town. So "Please help, my mother is trapped in Hammond" and "My mom and dad are trapped in Hammond" move too, and "We are trapped in Hammond" no longer does. Any other word keeps the call at the station.

@@ -52,3 +52,5 @@ Each rule was chosen on some of them, and judged on others whose misses had not 
 
 **Still open:** 29 of the 240, such as "I have maybe an hour of air". `train.TestPleasThatOnlyDescribeTheirDanger` marks them. They score as small talk does.
 Making a call of every short text in the first person would catch most, but takes twelve times as many calls.
+
+[Six ways to give the last pleas a row](../good-news-beside-a-plea.md#pleas-with-no-row-failed) were compared later. The cheapest gained none of the sealed pleas.

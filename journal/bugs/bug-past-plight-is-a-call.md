@@ -8,6 +8,6 @@ This is open, as `past-plight-is-a-call`.
 
 **Cause.** The rule that good news takes no plea away reads the rest of the text alone, whatever its tense.
 
-**Why it stays.** Without that rule real pleas got no row, which is worse. No fix was tried.
+**Why it stays.** Without that rule real pleas got no row, which is worse. [A rule for the past tense](../good-news-beside-a-plea.md#a-plight-that-is-over-failed) lost seven true calls for ten false ones, and was reverted.
 
 **Test.** `feature.TestAPlightThatIsOverIsNoCallBesideGoodNews`.

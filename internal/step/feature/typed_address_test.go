@@ -88,6 +88,7 @@ func TestATownThatAStoryOnlyMentionsMovesNoCallFromHere(t *testing.T) {
 		"Baby not breathing our house is flooded in Garza":                          false,
 		"Heart attack my wife is stuck in Garza":                                    false,
 		"Mi hijo no respira la ambulancia está atrapada en Garza":                   false,
+		"We are trapped in Garza":                                                   false,
 		"Help my son, mom is trapped in Garza":                                      false,
 		"Help my son and mom is trapped in Garza":                                   false,
 		"My mother is trapped in Garza, help my son":                                false,
