@@ -12,55 +12,33 @@ import (
 
 var clauseBreak = regexp.MustCompile(`[,.;!]+\s+|\s+(?:but|pero)\s+|\n`)
 
-// longestAside is how many words may be no more than a part of the news beside them.
-const longestAside = 2
-
 // keepPlea makes f as much of a plea as its text is without the good news of other things that opens or ends it.
-func (r *reading) keepPlea(f *Features, english string, inText int) {
+func (r *reading) keepPlea(f *Features, text string, inText int) {
+	const longestAside = 2 // words
 	if f.Danger || r.isPart || r.model == nil || r.MissesCries || !slices.ContainsFunc(r.tokens[:inText], soundsGood) {
 		return
 	}
-	if rest, news := r.withoutGoodNews(r.typed[:min(len(r.typed), maxTextBytes)]); len(news) > 0 {
-		r.keepPleaIn(f, rest, news)
+	rest, news := r.withoutGoodNews(text[:min(len(text), maxTextBytes)])
+	if len(news) == 0 {
+		return
 	}
-	if !f.Danger {
-		r.keepRunOnPlea(f, english, inText)
-	}
-}
-
-func soundsGood(t token) bool {
-	return t.own.cue&goodNews != 0 || toneOf(t.own)&^(toneVerb|toneHedge) != 0
-}
-
-// keepPleaIn makes f as much of a plea as the rest of its text, unless some news is of that very trouble.
-func (r *reading) keepPleaIn(f *Features, rest string, news []Features) {
 	plea, dying := r.readPart(rest)
+	isOfIt := func(n Features) bool {
+		return n.Kinds&plea.Kinds != 0 && (plea.Kinds&r.sorts.ofPeople == 0 || n.Ends(plea.Trouble()))
+	}
 	switch {
-	case slices.ContainsFunc(news, func(n Features) bool { return r.isNewsOf(&n, &plea) }):
+	case slices.ContainsFunc(news, isOfIt):
 	case plea.Danger:
-		r.takePlea(f, &plea, dying)
+		f.Stance, f.Danger, f.Over, r.dying = Happening, true, nil, dying
+		f.Kinds, f.Kind, f.Guessed = plea.Kinds, plea.Kind, plea.Guessed
 	case plea.Kinds != 0 && !plea.Guessed, plea.People != 0, len(plea.Phrases) == 0 && len(strings.Fields(rest)) > longestAside:
 		// By itself, a bare address or a word or two may be a plea too. Here it belongs to the news.
 		f.PleaChance = max(f.PleaChance, plea.PleaChance)
 	}
 }
 
-func (r *reading) isNewsOf(news, plea *Features) bool {
-	return news.Kinds&plea.Kinds != 0 && (plea.Kinds&r.sorts.ofPeople == 0 || news.Ends(plea.Trouble()))
-}
-
-func (r *reading) takePlea(f, plea *Features, dying bool) {
-	f.Stance, f.Danger, f.Over, r.dying = Happening, true, nil, dying
-	f.Kinds, f.Kind, f.Guessed = plea.Kinds, plea.Kind, plea.Guessed
-}
-
-// clearsAThing reports whether n is an all-clear, and of no person.
-func (r *reading) clearsAThing(n *Features) bool {
-	if n.Stance != Disputing || n.Kinds == 0 || n.Kinds&r.sorts.ofPeople != 0 {
-		return false
-	}
-	said := n.Over.News
-	return !n.Guessed || said != nil && said.People == 0 && !said.Recants // "We got out." "False alarm."
+func soundsGood(t token) bool {
+	return t.own.cue&goodNews != 0 || toneOf(t.own)&^(toneVerb|toneHedge) != 0
 }
 
 // withoutGoodNews takes the clauses that are all-clears for a thing from both ends of a text. It leaves at least one clause.
@@ -71,7 +49,10 @@ func (r *reading) withoutGoodNews(text string) (rest string, news []Features) {
 			return false
 		}
 		n, _ := r.readPart(clause)
-		if !r.clearsAThing(&n) {
+		if n.Stance != Disputing || n.Kinds == 0 || n.Kinds&r.sorts.ofPeople != 0 {
+			return false
+		}
+		if said := n.Over.News; n.Guessed && (said == nil || said.People != 0 || said.Recants) { // "We got out." "False alarm."
 			return false
 		}
 		news = append(news, n)

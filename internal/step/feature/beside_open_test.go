@@ -9,6 +9,15 @@ import (
 	"crest/internal/model/rules"
 )
 
+func TestGoodNewsTakesNoPleaAwayHoweverItIsTyped(t *testing.T) {
+	const text = "smoke has filled the stairwell cell service has been restored"
+	var wrong error
+	if !ExtractorOf(rules.Default().Vocabulary()).Extract(&report.Report{Text: text}, nil).Danger {
+		wrong = fmt.Errorf("%q is no call", text)
+	}
+	knownbug.Always(t, "run-on-good-news-hides-a-plea", wrong)
+}
+
 func TestGoodNewsThatEndsLikeHalfAClauseTakesNoRowAway(t *testing.T) {
 	const text = "all the workers are accounted for we are sinking"
 	var wrong error

@@ -138,7 +138,8 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	r.unit = r.findUnit()
 	r.tokens = all[:r.inBox]
 	told := r.judge(&f, text, inText)
-	r.keepPlea(&f, text, inText)
+	r.keepPlea(&f, r.typed, inText)
+	r.keepRunOnPlea(&f, text, inText)
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}

@@ -13,18 +13,27 @@ import (
 // longestNews is how many words of good news are looked for at each end of a text.
 const longestNews = 7
 
+// runOnChance is the PleaChance that such a text gets at least.
+const runOnChance = MostPleaChance / 2
+
 // keepRunOnPlea makes a possible plea of f if its text is a call without some good news at one end.
-// It makes a call if the two are plainly separate clauses, and the news is of another thing.
+// It makes no call, since a wrong cut can part a plea's words from their denial: "we no longer | need a boat".
 func (r *reading) keepRunOnPlea(f *Features, text string, inText int) {
+	if f.Danger || r.isPart || r.model == nil || r.MissesCries {
+		return
+	}
 	text = text[:min(len(text), maxTextBytes)]
-	for at := 1; at < inText && !f.Danger; at++ {
-		if r.mayPartClauses(at) && r.mayPlead(at, inText) && r.mayBeGoodNews(0, at) {
-			cut := r.startOf(at, text)
-			r.keepPleaBeside(f, text[cut:], text[:cut], r.subjectOfNews(0, at))
+	for at := 1; at < inText && f.PleaChance < runOnChance; at++ {
+		if !r.mayPartClauses(at) {
+			continue
 		}
-		if !f.Danger && r.mayPartClauses(at) && r.mayPlead(0, at) && r.mayBeGoodNews(at, inText) {
-			cut := r.startOf(at, text)
-			r.keepPleaBeside(f, text[:cut], text[cut:], r.subjectOfNews(at, inText))
+		opens, ends := r.mayPlead(at, inText) && r.mayBeGoodNews(0, at), r.mayPlead(0, at) && r.mayBeGoodNews(at, inText)
+		if !opens && !ends {
+			continue
+		}
+		cut := r.startOf(at, text)
+		if opens && r.isPleaBeside(text[cut:], text[:cut], r.tellsOfAThing(0, at)) || ends && r.isPleaBeside(text[:cut], text[cut:], r.tellsOfAThing(at, inText)) {
+			f.PleaChance = runOnChance
 		}
 	}
 }
@@ -34,37 +43,29 @@ func (r *reading) mayPlead(from, to int) bool {
 	return to-from > 1 || r.tokens[from].own.symbol == "urgent" || among(helpWords)(r.tokens[from])
 }
 
-func (r *reading) keepPleaBeside(f *Features, rest, good string, subject nature) {
-	plea, dying := r.readPart(rest)
+// isPleaBeside reports whether the rest of a text is a call, and its good words are news that does not end that.
+func (r *reading) isPleaBeside(rest, good string, isOfAThing bool) bool {
+	plea, _ := r.readPart(rest)
 	if !plea.Danger {
-		return
+		return false
 	}
 	news, _ := r.readPart(good)
-	areTwoClauses := subject&^unlisted != 0 && len(strings.Fields(rest)) > longestAside
-	switch {
-	case news.Stance == Happening, news.Stance == Aside && subject == 0, news.Ends(plea.Trouble()):
-	case areTwoClauses && r.clearsAThing(&news) && !r.isNewsOf(&news, &plea) && !f.Ends(plea.Trouble()):
-		r.takePlea(f, &plea, dying)
-	default:
-		f.PleaChance = max(f.PleaChance, MostPleaChance/2)
-	}
+	return (news.Stance == Disputing || news.Stance == Aside && isOfAThing) && !news.Ends(plea.Trouble())
 }
 
-// mayBeGoodNews is a quick first look at the tokens from..to: they are a few words with a good one, and the model sees no trouble in them.
+// mayBeGoodNews is a quick first look at the tokens from..to: they are one short clause with a good word, and the model sees no trouble in them.
 func (r *reading) mayBeGoodNews(from, to int) bool {
-	if to-from < 2 || to-from > longestNews || !slices.ContainsFunc(r.tokens[from+1:to], soundsGood) {
+	if to-from < 2 || to-from > longestNews || r.clauseStart(to-1) > from || !slices.ContainsFunc(r.tokens[from+1:to], soundsGood) {
 		return false
 	}
 	scores := r.model.Score(r.alone(from, r.text.Tokens[from:to]))
 	return scores[trained.Trouble] < slices.Max(scores[trained.Dispute:trained.Danger])
 }
 
-// subjectOfNews returns the nature of the thing that the tokens from..to are about, if they have a verb too. A gloss has lost its grammar.
-func (r *reading) subjectOfNews(from, to int) nature {
-	if s, found := r.statementIn(from, to); found && r.glossed.language == nil {
-		return s.nature
-	}
-	return 0
+// tellsOfAThing reports whether the tokens from..to have one for their subject, and a verb. A gloss has lost its grammar.
+func (r *reading) tellsOfAThing(from, to int) bool {
+	s, found := r.statementIn(from, to)
+	return found && s.nature != 0 && r.glossed.language == nil
 }
 
 // mayPartClauses reports whether a clause can end before token i, and another begin there.

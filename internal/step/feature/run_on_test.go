@@ -34,18 +34,12 @@ func TestNoGoodNewsLeavesACallWithoutARow(t *testing.T) {
 	}
 }
 
-func TestGoodNewsTakesNoPleaAwayHoweverItIsTyped(t *testing.T) {
-	const text = "smoke has filled the stairwell cell service has been restored"
-	if !ExtractorOf(rules.Default().Vocabulary()).Extract(&report.Report{Text: text}, nil).Danger {
-		t.Errorf("%q is no call", text)
-	}
-}
-
-func TestOneClauseOfGoodNewsIsNotCutIntoACall(t *testing.T) {
+func TestGoodNewsIsNotCutIntoACall(t *testing.T) {
 	reader := ExtractorOf(rules.Default().Vocabulary())
 	for _, text := range []string{
 		"the man who was trapped under the bridge is fine", "the collapsed bridge is open again", "the hospital's generator is working again",
 		"firefighters got all three of us out", "somebody dragged the limb off the road", "the fire is out at the nursing home",
+		"The water went down, ignore my last text", "The water is gone, we no longer need a boat", "The water went down, no estamos atrapados, estamos bien",
 	} {
 		if reader.Extract(&report.Report{Text: text}, nil).Danger {
 			t.Errorf("%q is a call", text)
