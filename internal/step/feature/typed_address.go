@@ -103,14 +103,37 @@ func (r *reading) saysOnlyWhoIsAt(h hit) bool {
 	if verb <= clause || h.to > r.inBox || r.tokens[verb+1].own.cue != cueBad || !r.placedAt(h.from) && !r.followsIn(h.from) {
 		return false
 	}
+	subject := clause
+	for subject < verb && onlyCries(r.tokens[subject]) {
+		subject++
+	}
+	saysMore := func(t token) bool { return !onlyCries(t) }
 	isPlural := r.anyWord(verb, verb+1, []string{"are", "estan"})
-	for at, t := range r.tokens[:r.inBox] {
-		isSubject := clause <= at && at < verb && (r.person(at) != 0 || among(determiners)(t) || t.own.cue == cueAnd && isPlural)
-		if cries := isCry(r.tokens[at:at+1]) || t.own.symbol == "urgent"; !cries && !isSubject && (at < verb || at >= h.to) {
+	return (isPlural || r.anyWord(verb, verb+1, []string{"is", "esta"})) && r.onlyNamesPeople(subject, verb, isPlural) &&
+		!slices.ContainsFunc(r.tokens[:subject], saysMore) && !slices.ContainsFunc(r.tokens[h.to:r.inBox], saysMore)
+}
+
+// onlyCries is false of the last word of "help me", whose sender may be the one in danger.
+func onlyCries(t token) bool {
+	return (isCry([]token{t}) || t.own.symbol == "urgent") && !t.pronoun().HasSender()
+}
+
+// onlyNamesPeople reports whether the tokens from..to are such as "my 80 year old friend Maria", or if they may be several, two such with "and".
+func (r *reading) onlyNamesPeople(from, to int, mayBeSeveral bool) bool {
+	named := false
+	for i := from; i < to; i++ {
+		switch t := &r.tokens[i]; {
+		case t.own.cue == cueAnd && named && mayBeSeveral:
+			named, from = false, i+1
+		case r.isName(i) && !t.listed && t.own.topic == "", r.person(i) != 0 && (!named || r.before(i).own.topic == "frail" || r.before(i).own.topic == "child"):
+			named = true
+		case named, among(determiners)(*t) && i > from:
+			return false
+		case !among(determiners)(*t) && t.own.class != number && t.own.symbol != "number" && t.own.symbol != "years" && (t.own.cue != 0 || t.own.topic != "" || t.as.sense.kinds() != 0):
 			return false
 		}
 	}
-	return isPlural || r.anyWord(verb, verb+1, []string{"is", "esta"})
+	return named
 }
 
 // boxSurelyNamesAPlace reports whether the place box has a street, or a name that is none of a station's sort. The sender's pin may then be of it.
