@@ -99,9 +99,9 @@ func (r *reading) saysBreathOrPulseFails(inText int) bool {
 
 var (
 	// failingSigns are pairs of words, between which there may be some of beforeFailing.
-	failingSigns = strings.Split("cant breathe,cannot breathe,not breathing,isnt breathing,arent breathing,stopped breathing,quit breathing,no breathing,"+
-		"no pulse,no heartbeat,heart stopped,no respira,no respiran,no respirar,dejo respirar,no pulso,sin pulso", ",")
-	beforeFailing = strings.Fields("has just longer de tiene puede puedo podemos pueden")
+	failingSigns = strings.Split("cant breathe,cannot breathe,not breathing,isnt breathing,arent breathing,stopped breathing,quit breathing,longer breathing,"+
+		"cant breath,no pulse,doesnt pulse,no heartbeat,heart stopped,no respira,no respiran,no respirar,dejo respirar,no pulso,sin pulso", ",")
+	beforeFailing = strings.Fields("has have a just de tiene puede puedo podemos pueden")
 	dyingWords    = strings.Fields("dying muriendo muriendose agonizando")
 	beforeDying   = strings.Fields("is are se esta estan")
 )

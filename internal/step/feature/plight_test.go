@@ -107,7 +107,7 @@ func TestABreathOrPulseThatHasStoppedIsDyingBesideAnyWords(t *testing.T) {
 		return reader.Extract(&report.Report{Text: text, Danger: true}, nil).Plight.Signs&plight.Dying != 0
 	}
 	for _, plea := range []string{
-		"My son stopped breathing", "My husband's heart stopped", "Her heart has just stopped", "Dad has no pulse", "The baby is no longer breathing",
+		"My son stopped breathing", "My husband's heart stopped", "Her heart has just stopped", "Dad has no pulse", "Dad doesn't have a pulse", "The baby is no longer breathing",
 		"Mi hijo dejó de respirar", "Mi papá no tiene pulso", "No puedo respirar",
 	} {
 		for _, more := range []string{"", " but the road is flooded", ", the ambulance cannot get through", " and we have no power"} {
@@ -116,7 +116,9 @@ func TestABreathOrPulseThatHasStoppedIsDyingBesideAnyWords(t *testing.T) {
 			}
 		}
 	}
-	if text := "We are stuck upstairs, the rain stopped, breathing room at last"; isDying(text) {
-		t.Errorf("%q is dying", text)
+	for _, text := range []string{"We are stuck upstairs, the rain stopped, breathing room at last", "We are trapped in the attic, nobody hurt, no breathing problems"} {
+		if isDying(text) {
+			t.Errorf("%q is dying", text)
+		}
 	}
 }
