@@ -213,6 +213,23 @@ func TestARescuesIDDoesNotBecomeANamesakesFire(t *testing.T) {
 	}
 }
 
+func TestCasualtiesJoinTheirLaterCauseAtABridgeOrAtTheirOwnCloudlet(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ plea, hazard, cloudlet string }{
+		{"Many injured on Pelican Bridge", "Pelican Bridge has collapsed", "p1"},
+		{"Many injured at Ibis Church", "Fire at Ibis Church", "p0"},
+	} {
+		s := newScene(t, 2)
+		s.rules().Sites["p1"] = at(5000, 1000)
+		s.sayAt("p0", 8, c.plea, unpinned)
+		s.after(2)
+		s.sayAt(c.cloudlet, 30, c.hazard, within(20, at(4000, 0)))
+		if r := s.after(2); len(r.Events) != 1 {
+			t.Errorf("%v: %s", c, brief(r))
+		}
+	}
+}
+
 func TestALaterRescueHasItsRowBesideANamesakesFire(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 2)

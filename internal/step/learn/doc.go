@@ -108,7 +108,8 @@
 //   - When another trouble matches a waning event, it gets its own ID. Until an event is as heavy as at its height, it takes no
 //     kind that it lacked then, unless that is its cause. However heavy an unrelated trouble is, it gets no ID whose reports
 //     surely tell of another. Only casualties, and what a crash or a blast brings, may rename an event or be renamed. Three reports of
-//     casualties that no witnesses have placed keep their ID and row beside a later hazard that they do not mention, if that is pinned over 5 km off.
+//     casualties that no witnesses have placed keep their ID and row beside a later hazard that they do not mention, if that is pinned over 5 km off,
+//     at other cloudlets, and is no failure of a bridge or the like.
 //   - When witnesses pin its name somewhere else, that is another event. Once three senders have pinned an event, its ID stays on
 //     ground that connects with theirs, and it merges with an event on other ground only by a ruling. Once all its reports are from
 //     other towns' cloudlets, and none places itself there, they are another event. They are not if they name its bridge or dam from

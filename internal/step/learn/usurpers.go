@@ -56,7 +56,8 @@ func (d *draft) partUsurpers(s *sample, priors []*prior) {
 }
 
 // partFarCasualties gives each live event of casualties that no witnesses have placed its own reports back, if they have gone to a hazard
-// that they do not mention, and that witnesses pin in another town. That may be at a namesake, and its row would hide theirs.
+// that they do not mention, and that witnesses pin in another town, at other cloudlets. That may be at a namesake, and its row would hide theirs.
+// A bridge or a dam hardly has one so near.
 func (d *draft) partFarCasualties(s *sample, priors []*prior) {
 	const nextTownM = 5000
 	for _, p := range priors {
@@ -70,11 +71,14 @@ func (d *draft) partFarCasualties(s *sample, priors []*prior) {
 		}
 		witnesses := filter(thin(g.pins), isWitnessed)
 		hazard := mainKind(witnesses)
-		if len(witnesses) < 2 || hazard == 0 || s.ofPeople(hazard) || around.Holds(*g.position(), nextTownM) {
+		if len(witnesses) < 2 || hazard == 0 || s.ofPeople(hazard) || s.kinds.Of(hazard).Public() || around.Holds(*g.position(), nextTownM) {
 			continue
 		}
 		own := filter(p.share, func(it *item) bool { return s.isCasualty(it) && !it.Kinds.Has(hazard) && !it.witnessed })
-		if len(own) >= solidPins && 2*len(own) > len(p.share) {
+		isHeardThere := func(it *item) bool {
+			return slices.ContainsFunc(thin(own), func(told *item) bool { return told.Producer == it.Producer })
+		}
+		if len(own) >= solidPins && 2*len(own) > len(p.share) && fairPart*count(witnesses, isHeardThere) < len(witnesses) {
 			s.partFrom(g, own, priors)
 		}
 	}
