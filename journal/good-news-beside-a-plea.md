@@ -10,23 +10,24 @@ We took the held-out pleas that are calls, and put good news before or after the
 
 | Draw | Before: only a possible plea; no row | After |
 |---|---|---|
-| First | 250; 30 | 204; 0, before that mending |
-| Second | 362; 29 | 306; 2 |
-| **Third** | 420; 49 | **405; 8** |
+| First | 250; 30 | 280; 0 |
+| Second | 362; 29 | 389; 2 |
+| **Third** | 420; 49 | **461; 8** |
 
-`feature/run_on.go` tries each place within seven words of either end where two clauses could meet. If one side is good news and the other a call by itself, the text is at least a possible plea. It is a call only if the news has a listed thing for its subject, the plea has three words, and the whole text does not end that plea. No reading is ever lowered.
+`feature/run_on.go` tries each place within seven words of either end where two clauses could meet. If one side is a clause of good news and the other a call by itself, the text is a possible plea. Nothing else of its reading changes, so no ranking does.
 
-**The first form made a call of any such text.** It kept 137 more calls of the first draw, where this one keeps 76. But the network takes fragments such as "my son" and "the roof" for pleas, so "firefighters got all three of us out" became a call and ended nothing. Of 7,942 all-clears, ten became calls. Now none does.
+**Making calls of such texts failed twice.** The first form kept 137 more calls of the first draw. But the network takes fragments such as "my son" and "the roof" for pleas, so "firefighters got all three of us out" became a call and ended nothing, with nine more of 7,942 all-clears.
+The second (49cc9fe7) asked for a listed thing as the news's subject. It kept 76, and made no call of those all-clears. A model tester then wrote "The water is gone, we no longer need a boat", which was cut after "longer". Our sets had few all-clears of two clauses. It was undone by "Make no call of a cut between words".
 
-| Needless rows | Of | New possible pleas | New calls |
-|---|---|---|---|
-| Real messages and tweets, taught and tuning | 17,530 | 0 | 0 |
-| Real messages, sealed | 5,697 | 0 | 0 |
-| Held-out all-clears | 477 | 3 | 0 |
-| Taught all-clears | 7,465 | 41 | 0 |
-| A generated peak's reports | 33,334 | 35 | 5 |
+| Needless rows | Of | New possible pleas |
+|---|---|---|
+| Real messages and tweets, taught and tuning | 17,530 | 0 |
+| Real messages, sealed | 5,697 | 0 |
+| Held-out all-clears | 477 | 3 |
+| Taught all-clears | 7,465 | 24 |
+| A generated peak's reports | 33,334 | 33 |
 
-Those all-clears still end their troubles. One such as "ya encontramos a mi abuelo" gets a row only if it follows no call.
+Those all-clears still end their troubles.
 
 **Time.** Reading each side whole made reading 25 to 45% slower, in three noisy pairs of runs. So the network first scores the news from the tokens that it already has. The rule now takes 11% of the reading of a peak's reports, by a profile. The earlier rule takes another 12%. It reads at most twelve cuts, however long the text is.
 
