@@ -34,7 +34,7 @@ func TestAClosedCallsAnswerIsShownAfterASwitchUntilThePurge(t *testing.T) {
 	if h.Replies.Box = replies.Open(c.dir); err != nil {
 		t.Fatal(err)
 	}
-	expectPage(t, hers.press(progressPath, answered), http.StatusOK, boat)
+	expectPage(t, hers.press(progressPath, answered), http.StatusOK, boat, "31 Ash Street", "has left this station")
 	if his.press(progressPath, unanswered).says("40 Oak Avenue") {
 		t.Error("a closed call without an answer is still shown")
 	}

@@ -64,7 +64,10 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 		p.IsPossiblePlea = p.IsPossiblePlea || !p.IsCall && reader.Extract(r, reader.where.Site).PleaChance > 0
 	}
 	status := h.Replies.StatusOf(newest.Report.Origin.ID, origins)
-	if p.IsCall && !status.Left && !h.isEnded(newest) && h.Replies.HasLeft(newest.Seq) {
+	if h.isEnded(newest) { // It has stayed behind, so it was closed.
+		status.Left, status.Seen = true, true
+	}
+	if p.IsCall && !status.Left && h.Replies.HasLeft(newest.Seq) {
 		status.Left = true
 		h.Replies.NoteLeft(newest.Report.Origin.ID)
 	}

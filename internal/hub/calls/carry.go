@@ -261,7 +261,13 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		_, isReal := slices.BinarySearch(u.RealCallers, sender)
 		return c.isReal != nil && !isReal
 	})
-	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice)
+	isOwed := map[uint64]bool{}
+	for _, r := range c.recalls() {
+		if c.taken[r.Key] {
+			u.ids.Recalls, isOwed[r.Sender] = append(u.ids.Recalls, r.Key), true
+		}
+	}
+	u.ids.Past, u.ids.Callers = all.encode(), c.encodeFormers(formers, choice, isOwed)
 	if c.isReal == nil && !choice.ForADrill && !choice.OnlyDoubtful { // A drill may replay any file, and its rows may be real the next time.
 		u.ids.Imports = c.encodeImports(imports)
 	}

@@ -70,8 +70,8 @@ func (all formerCallers) note(m *message, staysBehind bool) {
 	f.Until = max(f.Until, milliOf(timeOfMark(at).Add(call.FollowFor)))
 }
 
-// encodeFormers packs those whose words may wait at some cloudlet, with the ones that this operation has taken over.
-func (x index) encodeFormers(own formerCallers, choice Choice) (w wire.Writer) {
+// encodeFormers packs those whose words may wait at some cloudlet, or are owed a recall, with the ones that this operation has taken over.
+func (x index) encodeFormers(own formerCallers, choice Choice, isOwed map[uint64]bool) (w wire.Writer) {
 	var since uint64
 	if len(choice.UnheardSince) > 0 {
 		since = milliOf(slices.MinFunc(slices.Collect(maps.Values(choice.UnheardSince)), time.Time.Compare).Add(-call.LeadIn))
@@ -79,7 +79,7 @@ func (x index) encodeFormers(own formerCallers, choice Choice) (w wire.Writer) {
 		return nil
 	}
 	add := func(f *formerCaller) {
-		if f.Until > since {
+		if f.Until > since || f.Switched != 0 && isOwed[f.Sender] {
 			lend(f.code, func(encoded []byte) { w.Bytes(encoded) })
 		}
 	}

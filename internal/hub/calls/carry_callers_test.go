@@ -105,7 +105,10 @@ func TestAWordThatWaitsAcrossSwitchesOpensWhatItWouldHaveOpened(t *testing.T) {
 		if later.Received = switched.Add(time.Minute); !next.isAskedFor(&word) || next.isAskedFor(&had) || next.isAskedFor(&later) {
 			t.Fatal("the hubs must ask for the word, and for nothing that they had or that came after the switch")
 		}
-		next.take(deliveryOf(word, switched))
+		if next.take(deliveryOf(word, switched)); rapid.Bool().Draw(t, "a switch comes before the recall") {
+			switched = switched.Add(time.Second)
+			next = next.switchedAt(db, switched)
+		}
 		for _, r := range next.recalls() {
 			next.take(&call.Entry{Format: call.Format, Restored: switched, Recalls: []uint64{r.Key}, Quotes: ended.leftBehind(r, false).Quotes})
 		}

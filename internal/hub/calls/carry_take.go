@@ -26,6 +26,9 @@ func (s *sorter) takeCarried(carried *call.Carried) {
 	s.takePast(carried.Past)
 	s.takeFormers(carried.Callers)
 	s.takeImports(carried.Imports)
+	for _, messageKey := range carried.Recalls {
+		s.put(key(recallsTable, messageKey), []byte{1})
+	}
 	for _, cloudlet := range slices.Sorted(maps.Keys(carried.Answers)) {
 		for _, answer := range carried.Answers[cloudlet] {
 			s.listReply(cloudlet, call.Answers, answer)

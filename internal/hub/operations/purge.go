@@ -31,7 +31,7 @@ func (s *Service) Purge(ctx context.Context, as *ledger.Ledger, o operation.Oper
 			}
 		}
 		// A real operation has only closed calls to give, and one that cannot be read must still be purged.
-		if !s.awaitRecalls(ctx, func(from operation.Operation) bool { return from.ID == o.ID }) && o.Drill {
+		if !s.awaitRecalls(ctx, o.ID) && o.Drill {
 			return fmt.Errorf("%w: the hubs are still looking for real callers in that drill; try again in a minute", ledger.ErrUnavailable)
 		}
 	}

@@ -67,11 +67,13 @@ func (s *Service) sourcesOf(r calls.Recall) (all []operation.Operation) {
 	return slices.DeleteFunc(all, func(o operation.Operation) bool { return !s.hasEnded(o) })
 }
 
-// awaitRecalls reports whether the hubs soon have no message that needs one of some operations.
-func (s *Service) awaitRecalls(ctx context.Context, from func(operation.Operation) bool) bool {
+// awaitRecalls reports whether the hubs soon have no message that needs an operation.
+func (s *Service) awaitRecalls(ctx context.Context, ended operation.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
-	needsIt := func(r calls.Recall) bool { return slices.ContainsFunc(s.sourcesOf(r), from) }
+	needsIt := func(r calls.Recall) bool {
+		return slices.ContainsFunc(s.sourcesOf(r), func(o operation.Operation) bool { return o.ID == ended })
+	}
 	for {
 		failure := s.Calls.CatchUp(ctx, calls.Patience)
 		if recalls, _, err := s.Calls.Recalls(); errors.Join(err, failure) == nil && !slices.ContainsFunc(recalls, needsIt) {

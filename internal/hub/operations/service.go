@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -124,9 +123,6 @@ func (s *Service) Start(ctx context.Context, as *ledger.Ledger, r operation.Requ
 	}
 	if err := s.checkRoom(ctx); err != nil {
 		return ended, err
-	}
-	if ended.ID != 0 && !s.awaitRecalls(ctx, func(operation.Operation) bool { return true }) {
-		slog.Warn("some callers' late words go on without their calls, which are in an operation that has ended")
 	}
 	next, err := s.begin(ctx, as, ended, r)
 	for try := 1; errors.Is(err, ledger.ErrCallsCame) && try < mostTries && ctx.Err() == nil; try++ {

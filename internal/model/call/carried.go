@@ -17,6 +17,8 @@ type Carried struct {
 	Past []byte `json:"past,omitempty"`
 	// Callers has those whose closed calls stay behind, and whose words may still wait at a cloudlet. It is packed like the Past.
 	Callers []byte `json:"callers,omitempty"`
+	// Recalls has the keys of the messages that go along, and whose senders' earlier ones have yet to be recalled.
+	Recalls []uint64 `json:"recalls,omitempty"`
 	// Imports has the closed rows of files, packed likewise.
 	Imports []byte `json:"imports,omitempty"`
 	// Answers, by cloudlet, are those on rows that stay behind, which may not have reached their callers yet.
