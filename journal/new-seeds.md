@@ -46,3 +46,12 @@ CI's seed 72 later met the same: the hub's log showed a revision 4 s before the 
 ## CI's own seeds
 
 At c6af5044, the 20 with `--operations` passed, and 99 of the other 100. Seed 60 [found a bug](bugs/bug-stretched-grace-too-short.md), and passes with its fix.
+
+## With operations, at e18de01c and ac2b52c1
+
+| Seeds | Broke | Cause | With only its fix |
+|---|---|---|---|
+| 95006, 95101, 95179, 95251, 95260, 95296 | `clean`, `purged` | [A restore forgot who had heard of a drill](bugs/bug-restore-makes-carried-actors-real.md), by the logs of the first two | All pass. |
+| 96050, an ordinary one | `ids` | [A paused hub accepted a loss again](bugs/bug-late-acceptance-resets-a-mark.md) | It passes. |
+
+The judge's deadline for a site's decisions, which failed 400256, is unchanged. It could wait for an epoch in which the link had room. But that seed's commit and record are gone, so nothing shows how full such a link is, and a guessed share would loosen the judge blindly.
