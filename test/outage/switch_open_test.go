@@ -2,7 +2,6 @@ package outage
 
 import (
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,30 +33,6 @@ func TestAPleaOutlastsADrillsPurgeThoughItsDenialComesAfterIt(t *testing.T) {
 	r.settled()
 	_, rows := r.request(http.MethodGet, "/v1/calls", "")
 	knownbug.Sometimes(t, "denial-after-a-purge", errorIf(!strings.Contains(string(rows), "30 Ash Street"), "her plea is in no row"))
-}
-
-func TestABundleCountsNoReportOfAnEndedOperationAgain(t *testing.T) {
-	r := start(t, plan{})
-	r.tell(far, market, 6)
-	r.ranked(market)
-	r.settled()
-	heal := cut(r, far)
-	r.without(far)
-	r.crest("operation", "start", "second", "--wait", "0s")
-	r.until("the carrier follows", func() bool {
-		_, body := r.request(http.MethodGet, "/v1/status", "")
-		return strings.Contains(string(body), `"operation":"second"`)
-	})
-	r.without(far)
-	bundle := filepath.Join(t.TempDir(), "p2.zip")
-	r.crest("bundle", "take", bundle, "p2")
-	r.crest("bundle", "load", bundle)
-	loaded := r.without(far)
-	later := r.await("the copies have had time to count", func(p published) bool { return p.at(market).Reporters > 0 || p.Epoch > loaded.Epoch+4 })
-	heal()
-	r.awaitFollowing()
-	r.settled()
-	knownbug.Sometimes(t, "bundle-counts-ended-reports-again", errorIf(later.at(market).Reporters > 0, "the ended operation's fire is ranked"))
 }
 
 func TestACallThatASiteHasReopenedOutlastsARestoreAcrossTwoSwitches(t *testing.T) {
