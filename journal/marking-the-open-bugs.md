@@ -8,7 +8,7 @@ Every open bug is to have a test that shows it. At e18de01c, about 70 entries of
 
 A model took the entries one by one. Each new test has a control that must pass, and differs from the marked case in the one thing that the entry names. None waits for a time on the real clock.
 
-The other way was to replay each tester's script on real processes. Those take tens of seconds each, and depend on the machine's load. Four bugs of switches need a cluster all the same. As four tests they cost 23 CPU-s, so three now share one drill.
+The other way was to replay each tester's script on real processes. Those take tens of seconds each, and depend on the machine's load. Six bugs of switches need a cluster all the same, at about 6 CPU-s a test, so three share one drill. Their controls are older tests, or the rows that each waits for on its way.
 
 ## What the tests corrected
 
@@ -18,6 +18,7 @@ The other way was to replay each tester's script on real processes. Those take t
 | A grave call waits if over two come in an epoch on 12,000 bytes | With short texts, five ticks found room, and the sixth waited. |
 | A decision on 1,000 rows takes minutes on that budget | 22 minutes. |
 | The judge would not notice carried copies at their full value | It does, by `history.TestAReportThatComesBackLosesAllThatHasFaded`. The entry is deleted. |
+| A bundle that is loaded just before a switch opens a closed call again | Not at e36c43cb, in two runs of the tester's script. The entry is deleted. |
 
 Three entries were among the cases that crest cannot tell apart, although a fix could decide them. A witness could remember a step of the clock, a carried report could say what its form had said, and a longer list could have a foreign cry.
 
@@ -37,6 +38,7 @@ Three entries were among the cases that crest cannot tell apart, although a fix 
 | A caller's message at another cloudlet waits 30 or 90 s | A test would only repeat the constants of its pace. |
 | A real caller is told of the exercise by another cloudlet's number | At that cloudlet the texts are an actor's. Only two gateways and a hub would show the difference. |
 | A switch delays a ranking and calls | The time is that of restarting real processes. |
+| Two flaws of the judge | They are in a test, and not in the product. |
 | Back loses the last second's typing | It needs a browser whose renderer is stopped at one moment. |
 | Those that were seen once | Nobody knows their trigger. |
 | Two clusters run | It needs real processes, and [no fix can exist](bugs/bug-two-clusters.md). |
