@@ -13,4 +13,4 @@
 **A fourth tester** moved "My son has no pulse the ambulance is stranded in Hammond" by 46 km (`here_moves_to_the_ambulance`). The rule listed what must not come before the town, and "no pulse" has no word of trouble.
 It now lists what may be in the whole story: cries, some persons, "is" or "are", a word of trouble and the town. So "Please help, my mother is trapped in Hammond" and "My mom and dad are trapped in Hammond" move too, and "We are trapped in Hammond" no longer does. Any other word keeps the call at the station.
 
-**A fifth** broke that both ways. "Help me! My parents are trapped in Hammond" moved, and "Two people are trapped in Hammond" did not. A cry with "me" or "us" now keeps the call, and the subject is one phrase, or two with "and", which may have a number, an age or a name. No tester has tried that.
+**A fifth** broke that both ways. "Help me! My parents are trapped in Hammond" moved, and "Two people are trapped in Hammond" did not. A cry with "me" or "us" now keeps the call, and the subject is one phrase, or two with "and", which may have a number, an age or a name. That tester then found only that "my mother in law" and "mi hermano menor" still keep a call at the station.

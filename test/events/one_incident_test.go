@@ -230,6 +230,17 @@ func TestCasualtiesJoinTheirLaterCauseAtABridgeOrAtTheirOwnCloudlet(t *testing.T
 	}
 }
 
+func TestCasualtiesThatAnotherTownTellsOfJoinTheirCause(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 2)
+	s.rules().Sites["p1"] = at(9000, 1000)
+	s.sayAt("p0", 6, "People are trapped in Ibis Church", within(2000, origin))
+	s.after(2)
+	s.sayAt("p1", 20, "Ibis Church has collapsed", within(20, at(10_000, 0)))
+	r := s.after(2)
+	knownbug.Always(t, "far-casualties-keep-a-second-row", wrongIf(len(r.Events) > 1, r))
+}
+
 func TestALaterRescueHasItsRowBesideANamesakesFire(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 2)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -44,4 +45,13 @@ func TestAPlightThatIsOverIsNoCallBesideGoodNews(t *testing.T) {
 		wrong = fmt.Errorf("%q is a call", text)
 	}
 	knownbug.Always(t, "past-plight-is-a-call", wrong)
+}
+
+func TestRarerWordsForDyingAreHeardBesideAnotherTrouble(t *testing.T) {
+	markBeside(t, "dying-sign-is-missed", func(text string) error {
+		if ExtractorOf(rules.Default().Vocabulary()).Extract(&report.Report{Text: text}, nil).Plight.Signs&plight.Dying == 0 {
+			return fmt.Errorf("%q is not dying", text)
+		}
+		return nil
+	}, "My son cannot breathe but the road is flooded", "My son can not breathe but the road is flooded")
 }
