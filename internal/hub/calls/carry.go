@@ -239,7 +239,9 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		isLeft := len(m.Marks) > 0 && !c.taken[m.Key]
 		all.note(m, isLeft && !choice.OnlyDoubtful && (c.isReal == nil || c.isReal(m.Producer, &m.Call)))
 		u.RealCallers = append(u.RealCallers, c.realSendersOf(m)...)
-		formers.note(m, !c.taken[m.Key])
+		if c.isReal == nil { // A recall would bring what a real caller has played, too.
+			formers.note(m, !c.taken[m.Key])
+		}
 		imports.note(c.index, m, isLeft)
 		if !isLeft {
 			continue
@@ -257,10 +259,6 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		}
 	}
 	u.RealCallers = slices.Compact(slices.Sorted(slices.Values(u.RealCallers)))
-	maps.DeleteFunc(formers, func(sender uint64, _ *formerCaller) bool {
-		_, isReal := slices.BinarySearch(u.RealCallers, sender)
-		return c.isReal != nil && !isReal
-	})
 	isOwed := map[uint64]bool{}
 	for _, r := range c.recalls() {
 		if c.taken[r.Key] {

@@ -49,9 +49,9 @@ func TestARealCallerIsKnownAfterADrillAlthoughHerCallIsClosed(t *testing.T) {
 	drill := newDraftIndex(db)
 	drill.close(drill.plead(1, 1, "ana", "#1 oak"))
 	drill.close(drill.plead(2, 1, "actor", "#2 oak"))
-	left := drill.unfinished(Choice{IsReal: func(_ string, c *call.Call) bool { return c.Seq == 1 }})
-	if !slices.Equal(left.RealCallers, []uint64{call.SenderKey("ana")}) {
-		t.Errorf("the real callers are %v", left.RealCallers)
+	left := drill.unfinished(Choice{IsReal: func(_ string, c *call.Call) bool { return c.Seq == 1 }, AnyWordMayWait: true})
+	if !slices.Equal(left.RealCallers, []uint64{call.SenderKey("ana")}) || left.ids.Callers != nil {
+		t.Errorf("the real callers are %v, and a word would recall a drill's closed call: %v", left.RealCallers, left.ids.Callers != nil)
 	}
 }
 
