@@ -45,7 +45,7 @@ The first version tried to recall as little as it could, and each saving was a h
 | No call came back if the word gave an address, if its sender had an open row too, or if the call was a possible plea. A call that its own cloudlet sent again lacked an address from another | Those cases were left out on purpose | Any new message from before the switch recalls its sender's closed rows. One that it does not reopen stays closed, and outlasts the purge |
 | A restore across the switch forgot the callers | A backup knows nothing of who was away | It remembers them all |
 | A real operation with one bad bit could never be purged (`damaged_ended`). That came with this design | The purge waited for a recall that always failed | It waits 12 s, and goes on. A drill's still refuses |
-| A second switch dropped up to 37 of 150 recalls that were owed (`many_words`) | They were not carried | They are. Having the switch wait for them was tried first, and missed the words that came while it was worked out: 149 of 150 |
+| A second switch dropped up to 37 of 150 recalls that were owed (`many_words`) | They were not carried | They are. Having the switch wait for them was tried first, and missed the words that came while it was worked out: 149 of 150. Carrying a drill's own denials too was wrong, since they reopened what their senders had played |
 | A corrected call's receipt gave 404 (`corrected_receipt`) | Its answer was to the first version | The receipt follows the corrections back, and says that the call was seen |
 
 Not tried: a word that waits as a drill begins, whose call would make an actor real, and the reopened call's team and notes.

@@ -223,6 +223,10 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 	return m.Producer == m.Home() && m.Seq != 0 && cursor.Has(m.Seq)
 }
 
+// mostOverlooked bounds the closed cries and possible pleas that a cloudlet is told of after an upgrade, since no call leaves it before its order has come.
+// It keeps any others, which the hubs then leave out.
+const mostOverlooked = 100
+
 // listLeftBehind notes what the next operation must know of the messages that are not taken: their IDs, and which of them are closed.
 // Of those it lists the ones that their cloudlets may yet send. A sender who goes along has all their recent words sent again.
 func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
@@ -252,7 +256,8 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		if !wasSent || MayReadAgain(cursor) || isCallersWord {
 			u.Closed = append(u.Closed, m.Key)
 		}
-		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || MayReadAgain(cursor) || isKnown && m.Seq > through) {
+		mayBeOverlooked := MayReadAgain(cursor) && (m.Says != call.Danger || !m.Ticked && m.Plight.Signs == 0) && len(u.Unsent[m.Producer]) < mostOverlooked
+		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || mayBeOverlooked || isKnown && m.Seq > through) {
 			for _, origin := range originsOf(&m.Call) {
 				u.Unsent[origin.Producer] = append(u.Unsent[origin.Producer], call.Stub{Origin: origin})
 			}
@@ -261,7 +266,7 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 	u.RealCallers = slices.Compact(slices.Sorted(slices.Values(u.RealCallers)))
 	isOwed := map[uint64]bool{}
 	for _, r := range c.recalls() {
-		if c.taken[r.Key] {
+		if c.taken[r.Key] && c.isReal == nil { // A drill's own denials have come in time.
 			u.ids.Recalls, isOwed[r.Sender] = append(u.ids.Recalls, r.Key), true
 		}
 	}

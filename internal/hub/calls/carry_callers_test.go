@@ -2,6 +2,7 @@ package calls
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -52,6 +53,29 @@ func TestARealCallerIsKnownAfterADrillAlthoughHerCallIsClosed(t *testing.T) {
 	left := drill.unfinished(Choice{IsReal: func(_ string, c *call.Call) bool { return c.Seq == 1 }, AnyWordMayWait: true})
 	if !slices.Equal(left.RealCallers, []uint64{call.SenderKey("ana")}) || left.ids.Callers != nil {
 		t.Errorf("the real callers are %v, and a word would recall a drill's closed call: %v", left.RealCallers, left.ids.Callers != nil)
+	}
+}
+
+func TestADenialThatHasComeInItsDrillRecallsNothing(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	drill := newDraftIndex(db)
+	drill.take(deliveryOf(line(1, 0, 0, report.NoDrill, func(c *call.Call) { c.DeniesDrill = true }), time.Time{}))
+	if storm, _ := drill.switched(db, Choice{IsReal: func(string, *call.Call) bool { return true }}); len(storm.rows()) != 1 || storm.recalls() != nil {
+		t.Errorf("the storm has %d rows, and recalls %+v", len(storm.rows()), storm.recalls())
+	}
+}
+
+func TestAnUpgradedCloudletIsToldOfOnlyAFewClosedCries(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	x := newDraftIndex(db)
+	for seq := range uint64(2 * mostOverlooked) {
+		x.close(x.plead(seq+1, 1, fmt.Sprint("caller ", seq), ""))
+	}
+	x.take(&call.Entry{Format: call.Format, Deliveries: []call.Delivery{{Producer: "p1", Batch: call.Batch{Through: call.Mark{Seq: 2 * mostOverlooked}, Plain: true}}}})
+	if told := len(x.unfinished(Choice{}).Unsent["p1"]); told != mostOverlooked {
+		t.Errorf("it is told of %d", told)
 	}
 }
 
