@@ -9,5 +9,5 @@
 | A cloudlet that had missed a switch and the upgrade sent them into the next operation | The hubs asked its old release to look back too | Only this release is asked |
 
 - **Rejected on paper:** Not looking back after 21001be6. This release reads pleas that it did not.
-- **Wrong at first:** The handover named every closed message. A model tester showed with `closed_calls_fill_the_order` that 4,000 of them held a ticked plea for 52 s on a budget of 12,000 bytes. It now names at most 100, and only what may be a cry or a possible plea. Any others still outlast the purge.
+- **Wrong at first:** The handover named every closed message. A model tester showed with `closed_calls_fill_the_order` that 4,000 of them held a ticked plea for 52 s on a budget of 12,000 bytes. It now names at most 100, without the ticked ones. The hubs cannot tell a cry by its signs, which was tried. Any other cries still outlast the purge.
 - **Tests:** `store.TestAPleaThatAnEarlierReleaseMayHaveMissedStaysBehindIfItWasClosed` and `calls.TestAnUpgradedCloudletIsToldOfOnlyAFewClosedCries`. Only the tester's script shows the second row, since it needs the old release.

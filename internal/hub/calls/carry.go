@@ -223,8 +223,8 @@ func isSent(m *scene.Message, cursor call.Cursor) bool {
 	return m.Producer == m.Home() && m.Seq != 0 && cursor.Has(m.Seq)
 }
 
-// mostOverlooked bounds the closed cries and possible pleas that a cloudlet is told of after an upgrade, since no call leaves it before its order has come.
-// It keeps any others, which the hubs then leave out.
+// mostOverlooked bounds the closed messages that a cloudlet is told of after an upgrade, since no call leaves it before its order has come.
+// It keeps any other cry or possible plea, which the hubs then leave out.
 const mostOverlooked = 100
 
 // listLeftBehind notes what the next operation must know of the messages that are not taken: their IDs, and which of them are closed.
@@ -256,7 +256,7 @@ func (c *cargo) listLeftBehind(u *Unfinished, choice Choice) {
 		if !wasSent || MayReadAgain(cursor) || isCallersWord {
 			u.Closed = append(u.Closed, m.Key)
 		}
-		mayBeOverlooked := MayReadAgain(cursor) && (m.Says != call.Danger || !m.Ticked && m.Plight.Signs == 0) && len(u.Unsent[m.Producer]) < mostOverlooked
+		mayBeOverlooked := MayReadAgain(cursor) && !m.Ticked && len(u.Unsent[m.Producer]) < mostOverlooked
 		if through, isKnown := choice.Counted[m.Producer]; !m.Origin.IsZero() && (!wasSent || mayBeOverlooked || isKnown && m.Seq > through) {
 			for _, origin := range originsOf(&m.Call) {
 				u.Unsent[origin.Producer] = append(u.Unsent[origin.Producer], call.Stub{Origin: origin})
