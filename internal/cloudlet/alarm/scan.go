@@ -222,10 +222,7 @@ func (a *Alarm) voiceOf(got *reading) voice {
 	return newVoice
 }
 
-// isMessage is false for a record that the log has added by itself.
-func isMessage(saved *store.Saved) bool {
-	return !saved.Report.Again && saved.Report.ReplacedBy.IsZero()
-}
+func isMessage(saved *store.Saved) bool { return saved.IsMessage() }
 
 // queueOnce notes that a report is being queued, and returns false if it has been before.
 func (s *session) queueOnce(seq uint64) bool {

@@ -266,7 +266,7 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		if sort == Place && seq > recent {
 			k.places[r.Reporter] = append(k.places[r.Reporter], seq)
 		}
-		needsEarlier := isOwed && (sort != PlacedPlea || r.IsCorrection() || deniesDrill)
+		needsEarlier := isOwed && saved.IsMessage() && (sort != PlacedPlea || r.IsCorrection() || deniesDrill)
 		if first, known := k.unheard[r.Reporter]; needsEarlier && (!known || k.isSent(first.Seq)) || sort == Place && !known {
 			k.unheard[r.Reporter] = Saved{Seq: seq, Received: saved.Received, Report: report.Report{Corrects: r.Corrects}}
 		}
@@ -282,8 +282,11 @@ func (k *keeper) makesACall(denial *Saved) bool {
 			return false
 		}
 	}
-	return !r.Again && r.ReplacedBy.IsZero() && !r.Withdraws && k.ended.known.HeedsNoDrill(r.Origin.Latest)
+	return denial.IsMessage() && !r.Withdraws && k.ended.known.HeedsNoDrill(r.Origin.Latest)
 }
+
+// IsMessage is false for a record that the log has added by itself. No hub is sent that.
+func (s *Saved) IsMessage() bool { return !s.Report.Again && s.Report.ReplacedBy.IsZero() }
 
 // cutBefore returns a seq after which lies all that the log shows from a time on.
 func (k *keeper) cutBefore(ctx context.Context, t time.Time) (uint64, error) {
