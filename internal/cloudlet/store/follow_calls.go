@@ -248,7 +248,7 @@ func (k *keeper) keepUnsent(ctx context.Context) (err error) {
 		}
 		// The drill may have ended several operations ago.
 		deniesDrill := isOwed && (isDrill || k.ended.known.HeedsNoDrill(saved.Received)) && r.SaysNoDrill()
-		if isOwed && sort >= Word || deniesDrill {
+		if isOwed && (sort >= Word || k.real[call.SenderKey(r.Reporter)]) || deniesDrill {
 			k.kept[seq] = true
 		}
 		if !hasSender {
