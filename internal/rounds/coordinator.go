@@ -27,6 +27,8 @@ type Ledger interface {
 	RulesVersions() []*rules.Rules
 	Version(r *rules.Rules) string
 	Marks() map[string]ranking.Mark
+	// LostSince reports whether a loss of a cloudlet's has been accepted after a step.
+	LostSince(cloudlet string, step uint64) bool
 
 	// Latest returns the latest ranking, and Revisable an epoch's newest revision. Either may be nil.
 	Latest() *ranking.Ranking

@@ -51,8 +51,9 @@ type job struct {
 	doubted map[*peer]ranking.StepProducer
 	// owedTo are the cloudlets whose gaps here no later ranking had filled before their loss.
 	owedTo []*peer
-	// former holds the producers of its step, once they have been needed.
-	former []ranking.StepProducer
+	// former holds the producers of its step, once they have been needed, and formerStep is that step's index.
+	former     []ranking.StepProducer
+	formerStep uint64
 	// stored holds their votes likewise, as far as those were kept.
 	stored map[string]storedVotes
 	// full are the cloudlets that it started without, since their budgets had no room.
@@ -172,7 +173,7 @@ func (c *Coordinator) formerly(j *job, p *peer) (ranking.StepProducer, error) {
 		if err != nil {
 			return ranking.StepProducer{}, err
 		}
-		j.former = record.Producers
+		j.former, j.formerStep = record.Producers, record.Index
 	}
 	at, _ := slices.BinarySearchFunc(j.former, p.ID, func(was ranking.StepProducer, id string) int { return cmp.Compare(was.ID, id) })
 	return j.former[at], nil

@@ -11,6 +11,7 @@ import (
 
 // A revision needs every earlier producer, and one may be gone by the time that a missing cloudlet returns.
 // The hub need not wait for one whose votes it has kept or stored, or whose window the ledger shows to be empty.
+// Votes from before an accepted loss are of no use: a log that was rolled back gives their seqs to other reports.
 
 // mostKept bounds the votes that are kept, over all epochs. Each producer weighs keptOverhead more.
 const mostKept, keptOverhead = 100_000, 25
@@ -69,7 +70,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 				j.stored = c.stored(j.epoch)
 			}
 			s, found := j.stored[p.ID]
-			if !found || s.frame != k.frame.digest || !p.stillHas(s.log, was.Cuts) {
+			if !found || s.frame != k.frame.digest || !p.stillHas(s.log, was.Cuts) || c.config.Ledger.LostSince(p.ID, j.formerStep) {
 				continue
 			}
 			k.vocabulary, votes = c.vocabularies.named(s.vocabulary), &s

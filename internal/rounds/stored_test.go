@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/model/fork"
+	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
 
@@ -38,6 +40,51 @@ func TestAnyLeaderKeepsADeadProducerWhoseVotesWereStored(t *testing.T) {
 		if got := f.sizes(3); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the revisions have %v producers and missing, want %v", name, got, c.want)
 		}
+	}
+}
+
+// p2 is rolled back by a report of epoch 3, and gives its seq to a later one. It is away when p1 brings a revision of that epoch.
+func TestStoredVotesServeOnlyRankingsSinceAnAcceptedLoss(t *testing.T) {
+	const shared, lost, later = 25 * time.Second, 35 * time.Second, 205 * time.Second
+	f := newIdleFleet(t, 3)
+	f.config.Votes = f.ledger
+	f.reportAt("p1", shared, lost, later)
+	f.votes["p2"] = f.votes["p1"][:2]
+	greet := func(starts fork.Chain) {
+		f.hangUp("p2")
+		f.responders["p2"].ForgetLog()
+		f.must(f.Receive("p2", f.responders["p2"].Hello(message.Hello{Log: 1, Starts: starts}), f.clock))
+	}
+	greet(firstBranch)
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(201 * time.Second)
+
+	cutAt := f.cutAt
+	f.cutAt = func(id string, at time.Time) uint64 {
+		if id == "p2" && at.Before(benchStart.Add(later)) {
+			return min(cutAt(id, at), 1)
+		}
+		return cutAt(id, at)
+	}
+	f.ledger.AcceptLoss("p2")
+	f.SetMarks(f.ledger.Marks())
+	greet(firstBranch.Then(fork.Start{Number: 2, Nonce: 22, After: 1}))
+	f.runUntil(301 * time.Second)
+	f.succeed(302 * time.Second)
+	f.call("p0")
+	f.runUntil(351 * time.Second)
+	f.call("p1")
+	f.runUntil(401 * time.Second)
+	if r := f.newest(3); r.Revision > 1 && counts(r, "p2") {
+		t.Errorf("a revision counts the log that was given up: %v", r.Producers)
+	}
+	if r := f.newest(20); r.Revision == 1 || !r.Complete {
+		t.Errorf("after the loss, revision %d of an epoch lacks %v", r.Revision, r.Missing)
+	}
+	greet(firstBranch.Then(fork.Start{Number: 2, Nonce: 22, After: 1}))
+	if f.runUntil(451 * time.Second); len(f.ledger.Marks()["p1"].Gaps) > 0 {
+		t.Errorf("with p2 back, p1 is still owed %v", f.ledger.Marks()["p1"].Gaps)
 	}
 }
 

@@ -16,7 +16,4 @@ func (m *Members) Read(item *Item, event uint64) (f feature.Features, counted bo
 }
 
 // Lost reports whether a loss of a cloudlet's log has been accepted since the ranking, so that its seqs may name other reports.
-func (m *Members) Lost(cloudlet string) bool {
-	now := m.ledger.view()
-	return now.lossesBefore(cloudlet, uint64(len(now.published))+1) > now.lossesBefore(cloudlet, m.step.Index)
-}
+func (m *Members) Lost(cloudlet string) bool { return m.ledger.LostSince(cloudlet, m.step.Index) }

@@ -53,6 +53,12 @@ func (l *Ledger) Losses() []Loss {
 	return orEmpty(slices.Clip(l.mem.losses))
 }
 
+// LostSince reports whether a loss of a cloudlet's has been accepted after a step, so that the step's seqs may name other reports.
+func (l *Ledger) LostSince(cloudlet string, step uint64) bool {
+	now := l.view()
+	return now.lossesBefore(cloudlet, uint64(len(now.published))+1) > now.lossesBefore(cloudlet, step)
+}
+
 // marksWith returns nil if the stored marks stand.
 func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 	if len(seen) == 0 && len(m.published) > 0 {

@@ -137,3 +137,13 @@ func TestAnAcceptanceThatWasHeldUpAcceptsNoSecondLoss(t *testing.T) {
 		t.Fatal("a new request does not")
 	}
 }
+
+func TestALossIsOnlySinceItsCloudletsEarlierSteps(t *testing.T) {
+	hubLedger := lt.Open(t, t.TempDir())
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 10))
+	last := must(hubLedger.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "ops", Follows: new(0)})).Step
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 11))
+	if before, after, other := hubLedger.LostSince("p0", last), hubLedger.LostSince("p0", last+1), hubLedger.LostSince("p1", last); !before || after || other {
+		t.Errorf("lost since the step before: %t, since the step after: %t, at another cloudlet: %t", before, after, other)
+	}
+}

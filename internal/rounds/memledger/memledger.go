@@ -23,6 +23,8 @@ type Ledger struct {
 	learntBy   *rules.Rules
 	marks      map[string]ranking.Mark
 	firstEpoch int64
+	// losses has, by cloudlet, the last step before its latest accepted loss.
+	losses map[string]uint64
 
 	epochs    []int64
 	rankings  map[int64]*ranking.Ranking
@@ -49,7 +51,7 @@ func New(first *rules.Rules) *Ledger {
 	l := &Ledger{
 		Rules: map[string]*rules.Rules{}, learntBy: first, marks: map[string]ranking.Mark{},
 		rankings: map[int64]*ranking.Ranking{}, snapshots: map[int64]*step.Snapshot{}, records: map[int64]*ranking.Step{},
-		votes: map[int64][]byte{}, ranked: map[uint64]ranked{},
+		votes: map[int64][]byte{}, ranked: map[uint64]ranked{}, losses: map[string]uint64{},
 	}
 	l.SetRules(first, 0)
 	return l
@@ -97,6 +99,12 @@ func (l *Ledger) SaveMarks(marks map[string]ranking.Mark) {
 	}
 }
 
+// AcceptLoss removes a cloudlet's mark.
+func (l *Ledger) AcceptLoss(cloudlet string) {
+	l.losses[cloudlet] = l.steps
+	delete(l.marks, cloudlet)
+}
+
 // Reopen passes the state and the snapshots through JSON, as a restart does. The register of IDs is no part of that text, and is put back.
 func (l *Ledger) Reopen() error {
 	var stored struct {
@@ -142,6 +150,9 @@ func (l *Ledger) Version(r *rules.Rules) string {
 
 // Marks implements rounds.Ledger.
 func (l *Ledger) Marks() map[string]ranking.Mark { return maps.Clone(l.marks) }
+
+// LostSince implements rounds.Ledger.
+func (l *Ledger) LostSince(cloudlet string, step uint64) bool { return l.losses[cloudlet] >= step }
 
 // Latest implements rounds.Ledger.
 func (l *Ledger) Latest() *ranking.Ranking {
