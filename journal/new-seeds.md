@@ -55,3 +55,13 @@ At c6af5044, the 20 with `--operations` passed, and 99 of the other 100. Seed 60
 | 96050, an ordinary one | `ids` | [A paused hub accepted a loss again](bugs/bug-late-acceptance-resets-a-mark.md) | It passes. |
 
 The judge's deadline for a site's decisions, which failed 400256, is unchanged. It could wait for an epoch in which the link had room. But that seed's commit and record are gone, so nothing shows how full such a link is, and a guessed share would loosen the judge blindly.
+
+## At e36c43cb
+
+| Seed | Broke | Cause | Now |
+|---|---|---|---|
+| 101019 | `exact`, `ids` | [A revision counted the stored votes of a lost log](bugs/bug-stored-votes-outlive-a-loss.md) | It passes with only its fix. |
+| 101033 | `on-time` | [Two leaders waited for the same dark fleet](bugs/bug-late-failover-waits-again.md) | **Still fails.** |
+| 100110, with `--operations` | `clean` | [Calls without a time were dated by their arrival](bugs/bug-reboot-makes-actors-real.md) | **Still fails.** |
+
+The judge was right in each, and is unchanged.

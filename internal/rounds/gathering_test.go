@@ -1,10 +1,12 @@
 package rounds
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
@@ -30,6 +32,32 @@ func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The last leader waited for the dark cloudlets, and only then found its disk full. The election ends 6.7 s after the cut.
+func TestALateFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
+	delayWith := func(linked ...string) time.Duration {
+		f := newIdleFleet(t, 5)
+		f.runUntil(27 * time.Second)
+		f.succeed(36700 * time.Millisecond)
+		for _, id := range linked {
+			f.call(id)
+		}
+		f.runUntil(45 * time.Second)
+		i := slices.IndexFunc(f.published, func(r ranking.Ranking) bool { return r.Epoch == f.epoch(2) })
+		if i < 0 {
+			t.Fatalf("with %d links, the epoch has no ranking", len(linked))
+		}
+		return f.published[i].PublishedAt.Sub(f.published[i].EndsAt)
+	}
+	if delay := delayWith("p0", "p1", "p2", "p3", "p4"); delay > 10*time.Second {
+		t.Fatalf("with the whole fleet, the ranking came after %v", delay)
+	}
+	var wrong error
+	if delay := delayWith("p4"); delay > 10*time.Second {
+		wrong = fmt.Errorf("the ranking came after %v", delay)
+	}
+	knownbug.Always(t, "late-failover-waits-again", wrong)
 }
 
 func TestALoneHubThatWasSlowToStartWaitsAsLongForItsFleet(t *testing.T) {
