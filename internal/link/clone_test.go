@@ -11,7 +11,9 @@ import (
 )
 
 // startClone runs a copy of the cloudlet's key and of its record of the budget, on another link.
-func (s *site) startClone() *site {
+func (s *site) startClone() *site { return s.startCloneAt(hubPort+2, hubPort+1, hubPort) }
+
+func (s *site) startCloneAt(ports ...int) *site {
 	clone := &site{rig: s.rig, Enrolled: s.Enrolled, path: newPath(9, satellite(64, 0))}
 	clone.options = func(o *CloudletOptions) {
 		o.Dir = s.rig.t.TempDir()
@@ -20,7 +22,7 @@ func (s *site) startClone() *site {
 		}
 		o.KeyFile = filepath.Join(o.Dir, "clone.key")
 	}
-	clone.start(hubPort+2, hubPort+1, hubPort)
+	clone.start(ports...)
 	return clone
 }
 

@@ -71,6 +71,7 @@ type search struct {
 	// sparingAt is when a search that is short of budget may send its next hello, of which it has sent so many.
 	sparingAt     time.Time
 	sparingHellos int
+	hasCalledAll  bool
 	// hostsAt and hostsAsked are the same for neighbours.
 	hostsAt    time.Time
 	hostsAsked int
@@ -286,8 +287,13 @@ func (d *Dialer) isShort() bool { return d.account.Left() < min(shortBelow, d.up
 
 // targetsOfRound returns all addresses. After its quick rounds, a search that is short of budget takes them one at
 // a time, on about a sixth of the budget, so that it does not spend what the link would need.
+// But a process that has yet to link calls them all once, as soon as it can pay for that.
 func (d *Dialer) targetsOfRound(now time.Time) []*target {
 	s := &d.search
+	if d.current.Load() == nil && !s.hasCalledAll && d.account.Left() >= int64(len(d.targets))*helloCost+helloCost/2 {
+		s.hasCalledAll = true
+		return d.targets
+	}
 	if s.rounds <= quickRounds || !d.isShort() || len(d.targets) == 0 {
 		return d.targets
 	}
