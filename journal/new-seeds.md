@@ -63,5 +63,7 @@ The judge's deadline for a site's decisions, which failed 400256, is unchanged. 
 | 101019 | `exact`, `ids` | [A revision counted the stored votes of a lost log](bugs/bug-stored-votes-outlive-a-loss.md) | It passes with only its fix. |
 | 101033 | `on-time` | [Two leaders waited for the same dark fleet](bugs/bug-late-failover-waits-again.md) | **Still fails.** |
 | 100110, with `--operations` | `clean` | [Calls without a time were dated by their arrival](bugs/bug-reboot-makes-actors-real.md) | **Still fails.** |
+| 101190 | `on-time` | [Three lost packets silenced a leader](bugs/bug-chance-losses-silence-a-leader.md) | **Still fails.** |
+| 100409, with `--operations` | `purged` | [A stand-in's catalog outlasted a purge](bugs/bug-purge-leaves-a-stand-ins-catalog.md) | **Still fails.** |
 
 The judge was right in each, and is unchanged.

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	_ "crest/internal/base/seeded"
 )
 
@@ -166,6 +167,28 @@ func TestOtherTrafficLeavesTheFlowsTheirTurnsAfterTheRateHasFallen(t *testing.T)
 	if turns < 60 {
 		t.Errorf("a flow had %d turns in 3 s", turns)
 	}
+}
+
+// Three chance losses have lowered the rate, and the hub then sends the other hubs 30 KB a second for 10 s.
+func TestOtherTrafficSilencesNoFlowOnALineOfUnknownRate(t *testing.T) {
+	waitOn := func(declared float64) time.Duration {
+		x, now := NewExit(declared, func(time.Time) {}), start
+		f := x.Join("", 0, nil)
+		x.own.fall(now, 9000)
+		for range 100 {
+			x.Count(now, 3000)
+			now = now.Add(100 * time.Millisecond)
+		}
+		return f.freeAt().Sub(now)
+	}
+	if wait := waitOn(250_000); wait > time.Second {
+		t.Fatalf("on a declared line, a flow waits %v", wait)
+	}
+	var wrong error
+	if wait := waitOn(0); wait > time.Second {
+		wrong = fmt.Errorf("a flow waits %v", wait)
+	}
+	knownbug.Always(t, "chance-losses-silence-a-leader", wrong)
 }
 
 func TestFlowsThatAskAtOneMomentForTheirTurnsGoOneByOne(t *testing.T) {
