@@ -55,6 +55,7 @@ func joinAsAPhone(r *rig) {
 	for name, text := range map[string]string{
 		"fleet.json": `{"producers": [{"id": "p1", "kbps": 64}]}`,
 		"hostapd":    "#!/bin/sh\ncp $1 radio.conf; echo $$ >radio.pid; exec sleep 600",
+		"nft":        fmt.Sprintf("#!/bin/sh -e\n%[1]s \"$@\"\nif [ $1 = -f ] && [ -e %[2]s ]; then nft flush ruleset; rm %[2]s; fi", must(exec.LookPath("nft")), r.path("flush-again")),
 		"leased":     "#!/bin/sh\n[ $1 = bound ] || exit 0\nip address add $ip/$mask dev phone; ip route add default via $router; echo $dns >dns",
 	} {
 		must(0, os.WriteFile(r.path(name), []byte(text), 0o700))
@@ -116,6 +117,11 @@ func joinAsAPhone(r *rig) {
 		shell(there + "nft flush ruleset")
 		r.eventually("its rules", func() bool { return shell(there+"nft list tables") != "" })
 	}
+
+	// A second reload comes just as the rules have been put back.
+	shell("touch flush-again; " + there + "nft flush ruleset")
+	r.eventually("the second reload", func() bool { return shell("ls flush-again 2>/dev/null || true") == "" })
+	r.eventually("its rules after that", func() bool { return shell(there+"nft list tables") != "" })
 
 	// Without its address it must end, so that systemd starts it again.
 	shell(there + "ip address flush dev wlan0")

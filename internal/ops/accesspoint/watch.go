@@ -29,13 +29,14 @@ func (w *watch) begin(ctx context.Context) error {
 		return err
 	}
 	w.index = phones.Index
-	return w.loadRules(ctx)
+	if err = w.loadRules(ctx); err == nil {
+		w.listed, err = listRules(ctx) // Only now: after a later load, a firewall may be at work on them.
+	}
+	return err
 }
 
-func (w *watch) loadRules(ctx context.Context) (err error) {
-	if _, err = call(ctx, w.rules, "nft", "-f", "-"); err == nil {
-		w.listed, err = listRules(ctx)
-	}
+func (w *watch) loadRules(ctx context.Context) error {
+	_, err := call(ctx, w.rules, "nft", "-f", "-")
 	return err
 }
 
