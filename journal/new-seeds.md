@@ -65,5 +65,6 @@ The judge's deadline for a site's decisions, which failed 400256, is unchanged. 
 | 100110, with `--operations` | `clean` | [Calls without a time were dated by their arrival](bugs/bug-reboot-makes-actors-real.md) | **Still fails.** |
 | 101190 | `on-time` | [Three lost packets silenced a leader](bugs/bug-chance-losses-silence-a-leader.md) | **Still fails.** |
 | 100409, with `--operations` | `purged` | [A stand-in's catalog outlasted a purge](bugs/bug-purge-leaves-a-stand-ins-catalog.md) | **Still fails.** |
+| 101311 | `revised` | [Not traced; probably a spent budget](bugs/bug-thin-link-misses-its-revision.md) | **Still fails.** |
 
-The judge was right in each, and is unchanged.
+The judge was right in the five that are traced, and is unchanged.
