@@ -4,3 +4,4 @@
 - **It shows so:** "No need to send help, the fire is out" makes a call.
 - **Cause:** Not traced.
 - **Open.** No fix was tried, for lack of time.
+- **Test:** `feature.TestDecliningHelpIsNoCall`.
