@@ -40,6 +40,8 @@ Three entries were among the cases that crest cannot tell apart, although a fix 
 | A switch delays a ranking and calls | The time is that of restarting real processes. |
 | Two flaws of the judge | They are in a test, and not in the product. |
 | Closed cries outlast a switch after an upgrade | It was listed last, and no test was tried. |
+| An old all-clear and past photos are lost after an upgrade | Neither is traced, and only an old release's cluster has shown them. No test was tried. |
+| A bridge and its injured make three rows | It was listed last, and no test was tried. |
 | Back loses the last second's typing | It needs a browser whose renderer is stopped at one moment. |
 | Those that were seen once | Nobody knows their trigger. |
 | Two clusters run | It needs real processes, and [no fix can exist](bugs/bug-two-clusters.md). |
