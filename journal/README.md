@@ -16,4 +16,4 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | Calls | [calls](calls.md), [calls as sets](calls-as-sets.md), [calls in few bytes](calls-in-few-bytes.md), [triage](triage.md), [many boards](many-boards.md), [answers to callers](answers-to-callers.md), [street addresses](street-addresses.md), [calls index](calls-index.md), [a census of districts](a-census-of-districts.md), [calls by every way](calls-by-every-way.md), [decisions as a set](decisions-as-a-set.md), [gravest first](gravest-first.md), [judged once](a-call-is-judged-once.md), [one meaning for a decision](a-decision-means-the-same-everywhere.md), [possible pleas](possible-pleas.md), [a possible plea as a household](possible-plea-as-household.md), [what a text answers](what-a-text-answers.md), [every part of an address](every-part-of-an-address.md), [following a caller](following-a-caller.md), [fewer possible pleas](fewer-possible-pleas.md), [scenes](scenes.md) |
 | Photos | [previews](previews.md), [fetching photos](fetching-photos.md), [when someone looks](photos-when-someone-looks.md), [the first photos of a region](a-regions-first-photos.md) |
 | Running it | [local cluster](local-cluster.md), [deployment](deployment.md), [import](import.md), [safe defaults](safe-defaults.md), [admitted limits](admitted-limits.md), [marking the open bugs](marking-the-open-bugs.md), [library assumptions](library-assumptions.md), [import mappings](import-mappings.md), [upgrades](upgrades.md), [cloudlets from afar](cloudlets-from-afar.md), [import blind test](import-blind-test.md), [imports without more guesses](imports-without-more-guesses.md), [relocating patches](relocating-patches.md), [the access point](access-point.md), [webhooks](webhooks.md), [webhooks rebuilt](webhooks-rebuilt.md), [operations](operations.md), [whole rows at a switch](whole-rows-at-a-switch.md), [real calls in the index](real-calls-in-the-index.md), [what a switch leaves behind](what-a-switch-leaves-behind.md), [words across a switch](words-across-a-switch.md), [cutting the manual](cutting-the-manual.md), [settling the promises](settling-the-promises.md) |
-| Measuring and testing | [figures at e62e221](figures-at-e62e221.md), [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [the last check](the-last-check.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md), [tests that fail sometimes](tests-that-fail-sometimes.md), [found in a browser](found-in-a-browser.md), [the length of CI](length-of-ci.md), [review of loosened checks](review-of-loosened-checks.md), [seeds 701240 and 63004](seeds-701240-and-63004.md), [state case workload](state-case-workload.md), [last fault check](last-fault-check.md), [figures at 5bd275c](figures-at-5bd275c.md), [independent check of the redesigns](independent-check-of-the-redesigns.md), [figures at 62bce8a](figures-at-62bce8a.md), [the state on many machines](state-on-many-machines.md), [the check after cut-off work and upgrades](check-after-cut-off-and-upgrades.md), [a stricter torture](a-stricter-torture.md), [independent count](independent-count.md), [the tail](the-tail.md), [cost of the fixes after 2a105fa](cost-of-the-fixes-after-2a105fa.md), [tortures at 12cae5ee](tortures-at-12cae5ee.md), [tortures after the fixes](tortures-after-the-fixes.md), [checks that can fail](checks-that-can-fail.md), [recorder runs](recorder-runs.md), [review of changed tests](review-of-changed-tests.md), [of the speed work's](review-of-the-speed-works-tests.md), [and of the bug fixes'](review-of-the-bug-fixes-tests.md), [the whole system from a seed](whole-system-from-a-seed.md), [the region's benchmark](benchmark-of-the-region.md), [the region on real processes](region-on-real-processes.md), [twelve tortures](twelve-tortures.md), [runs with districts apart](districts-apart-runs.md), [the last fault runs](last-fault-runs.md), [tortures of old doubts](tortures-of-old-doubts.md), [the upgrade from 2a105fa](upgrade-from-2a105fa.md), [where the time goes](where-the-time-goes.md), [new seeds](new-seeds.md), [the proof by an outsider](proof-by-an-outsider.md), [an independent shift](an-independent-shift.md), [a technician's season](a-technicians-season.md), [the upgrade from 2664c3bb](upgrade-from-2664c3bb.md), [timing against 2664c3bb](timing-against-2664c3bb.md), [timing the speed work](timing-the-speed-work.md), [figures before 21001be6](figures-before-21001be6.md), [the last build at full size](the-last-build-at-full-size.md) |
+| Measuring and testing | [figures at e62e221](figures-at-e62e221.md), [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [the last check](the-last-check.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md), [tests that fail sometimes](tests-that-fail-sometimes.md), [found in a browser](found-in-a-browser.md), [the length of CI](length-of-ci.md), [review of loosened checks](review-of-loosened-checks.md), [seeds 701240 and 63004](seeds-701240-and-63004.md), [state case workload](state-case-workload.md), [last fault check](last-fault-check.md), [figures at 5bd275c](figures-at-5bd275c.md), [independent check of the redesigns](independent-check-of-the-redesigns.md), [figures at 62bce8a](figures-at-62bce8a.md), [the state on many machines](state-on-many-machines.md), [the check after cut-off work and upgrades](check-after-cut-off-and-upgrades.md), [a stricter torture](a-stricter-torture.md), [independent count](independent-count.md), [the tail](the-tail.md), [cost of the fixes after 2a105fa](cost-of-the-fixes-after-2a105fa.md), [tortures at 12cae5ee](tortures-at-12cae5ee.md), [tortures after the fixes](tortures-after-the-fixes.md), [checks that can fail](checks-that-can-fail.md), [recorder runs](recorder-runs.md), [review of changed tests](review-of-changed-tests.md), [of the speed work's](review-of-the-speed-works-tests.md), [and of the bug fixes'](review-of-the-bug-fixes-tests.md), [the whole system from a seed](whole-system-from-a-seed.md), [the region's benchmark](benchmark-of-the-region.md), [the region on real processes](region-on-real-processes.md), [twelve tortures](twelve-tortures.md), [runs with districts apart](districts-apart-runs.md), [the last fault runs](last-fault-runs.md), [tortures of old doubts](tortures-of-old-doubts.md), [the upgrade from 2a105fa](upgrade-from-2a105fa.md), [where the time goes](where-the-time-goes.md), [new seeds](new-seeds.md), [the proof by an outsider](proof-by-an-outsider.md), [an independent shift](an-independent-shift.md), [a technician's season](a-technicians-season.md), [the upgrade from 2664c3bb](upgrade-from-2664c3bb.md), [timing against 2664c3bb](timing-against-2664c3bb.md), [timing the speed work](timing-the-speed-work.md), [figures before 21001be6](figures-before-21001be6.md), [the last build at full size](the-last-build-at-full-size.md), [timing the last build](timing-the-last-build.md), [the check after the last fixes](the-check-after-the-fixes.md), [figures at e376f1dc](figures-at-e376f1dc.md) |

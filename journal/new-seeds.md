@@ -58,6 +58,8 @@ The judge's deadline for a site's decisions, which failed 400256, is unchanged. 
 
 ## At e36c43cb
 
+400 ordinary seeds ran from 101001, and 600 with `--operations` from 100001. Six failed.
+
 | Seed | Broke | Cause | Now |
 |---|---|---|---|
 | 101019 | `exact`, `ids` | [A revision counted the stored votes of a lost log](bugs/bug-stored-votes-outlive-a-loss.md) | It passes with only its fix. |
