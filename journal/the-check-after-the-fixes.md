@@ -58,7 +58,7 @@ All were models.
 | 3 | e18de01c: the core, the clients, the operator's tools | 15, and six small ones | |
 | 4 | The fixes after it, as they were made | 24 | 14 |
 | 1 | a068aee3: the records and the releases | 3 | 0 |
-| 1 | The three last fixes | T17 | T17R |
+| 1 | The three last fixes | 1 | 0 |
 
 **The finds have not stopped.** Most are where calls meet a switch of operations. Each fix there added a way for a message to cross, and most such fixes needed a mending. One model of what crosses, which the simulator's judge shares, would be the next thing to try.
 
