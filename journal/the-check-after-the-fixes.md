@@ -68,3 +68,4 @@ All were models.
 |---|---|
 | e36c43cb, beside load | Seed 60 failed: [a bug of the product](bugs/bug-clone-on-a-spent-budget.md) |
 | bda22b7e, beside load | One test failed: [a bug of the product](bugs/bug-two-reloads-end-the-access-point.md). 18 packages did not build, since a cleaner of ours had emptied Go's cache meanwhile |
+| 7ed6ab9f | Passed whole |
